@@ -18,7 +18,8 @@
 **Cause.** Each sum shard had 12 MiB for cells that are not yet packed, however many shared a node. And three things grow with the job and count against neither flag: a mesh, the coordinator's entries for shards, and packed cells.
 
 **Fix.** A job's sum shards on one node now share those 12 MiB. Beyond its first 16 MiB, a mesh now comes out of the wind's cache, and `submit` refuses one whose reading would not fit `--field-memory`.
-That refuses some sound jobs, but the default now grows with the machine. The reading's second copy is not taken from the caches of other jobs that run meanwhile.
+That refuses some sound jobs, but the default now grows with the machine. The reading's second copy now comes out of the caches of other jobs that run meanwhile, down to an eighth of the memory, and their spare pages go back to the system.
+Several meshes that each fit, but not together, are still all read. No test measures a node's peak with a mesh beside other jobs.
 
 The coordinator's entries for shards are now smaller, and it drops those for homes once a job has ended. With 150,000 shards on four nodes it still peaks at 159 MiB, where 133 are allowed.
 

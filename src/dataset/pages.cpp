@@ -40,6 +40,16 @@ Pages::Mapping Pages::take_spare(std::size_t bytes, std::size_t bytes_max) {
   return {nullptr, Unmap{bytes}};
 }
 
+void Pages::trim() {
+  Spares freed;  // once the lock is let go
+  const std::lock_guard lock(spares_->mutex);
+  auto& spares = spares_->by_bytes;
+  while (spares_->mapped_bytes + heap_->bytes_in_use > allowed_bytes_ && !spares.empty()) {
+    spares_->mapped_bytes -= spares.begin()->first;
+    freed.by_bytes.insert(spares.extract(spares.begin()));
+  }
+}
+
 // A call to mmap waits for every thread that is filling pages, so we make few.
 float* Pages::take_fresh(std::size_t bytes) {
   constexpr std::size_t page_bytes = 4 * KiB, reserve_bytes = 64 * MiB;

@@ -16,6 +16,8 @@ class Pages {
  public:
   // Within it, spare blocks do not make way for those of other sizes.
   void allow(std::size_t bytes) { allowed_bytes_ = bytes; }
+  // Frees spare blocks until it is within the allowance, or has none. That may take a good part of a second.
+  void trim();
   // The pointer may outlive this. What is held only briefly can well be larger than was asked.
   std::shared_ptr<float> allocate(std::size_t floats, std::size_t excess_floats_max = 0);
 

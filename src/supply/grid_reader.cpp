@@ -10,8 +10,9 @@ constexpr int silent_ticks_max = 8;
 
 }  // namespace
 
-GridReader::GridReader(platform::Platform platform, dataset::KnownGrids& known, std::shared_ptr<Shelf> shelf)
-    : platform_(platform), known_(known), shelf_(std::move(shelf)) {
+GridReader::GridReader(platform::Platform platform, dataset::KnownGrids& known, std::shared_ptr<Shelf> shelf,
+                       std::function<void()> on_read)
+    : platform_(platform), known_(known), shelf_(std::move(shelf)), on_read_(std::move(on_read)) {
   begin();
 }
 
@@ -27,7 +28,8 @@ void GridReader::begin() {
         watcher_->cancel();
         if (*tables) {
           known_.add(shelf_->field(), **tables);
-          return begin();
+          begin();
+          return on_read_();
         }
         const bool may_pass = tables->error().kind == Error::Kind::unavailable;
         if (!may_pass || ++failures_ > quiet_failures_max) trouble_ = tables->error();

@@ -9,7 +9,9 @@ namespace tidewright::supply {
 
 class GridReader {
  public:
-  GridReader(platform::Platform platform, dataset::KnownGrids& known, std::shared_ptr<Shelf> shelf);
+  // `on_read` follows a read that has succeeded.
+  GridReader(platform::Platform platform, dataset::KnownGrids& known, std::shared_ptr<Shelf> shelf,
+             std::function<void()> on_read);
 
   bool is_done() const { return shelf_->grid_tables.has_value(); }
   const std::optional<Error>& trouble() const { return trouble_; }
@@ -21,6 +23,7 @@ class GridReader {
   platform::Platform platform_;
   dataset::KnownGrids& known_;
   const std::shared_ptr<Shelf> shelf_;
+  const std::function<void()> on_read_;
   const std::unique_ptr<platform::Alarm> retry_ = platform_.clock.alarm([this] { begin(); });
   const std::unique_ptr<platform::Alarm> watcher_ = platform_.clock.alarm([this] { watch(); });
   const std::shared_ptr<Headway> headway_ = std::make_shared<Headway>();

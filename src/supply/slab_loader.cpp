@@ -103,6 +103,12 @@ void SlabLoader::note_demand(JobId job, field::SlabKey key, const field::Box& pa
 
 void SlabLoader::work() {
   pages_->allow(cache_.bytes_max() + cache_.bytes_max() / 32);  // a full cache needs a few spares too
+  // Spare pages go back once the cache has lost much of its room, as to a mesh.
+  cache_bytes_peak_ = std::max(cache_bytes_peak_, cache_.bytes_max());
+  if (!queues_.empty() && cache_.bytes_max() < cache_bytes_peak_ / 5 * 3) {
+    cache_bytes_peak_ = cache_.bytes_max();
+    platform_.background.run([pages = pages_] { pages->trim(); }, [] {});
+  }
   for (bool began = true; began;) {
     Queue* next = nullptr;
     for (auto& [id, queue] : queues_)

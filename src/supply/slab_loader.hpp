@@ -81,6 +81,7 @@ class SlabLoader {
   std::list<std::shared_ptr<Read>> reads_;
   boost::unordered_flat_map<SlabId, const Read*, SlabIdHash> being_read_;
   std::size_t reading_bytes_ = 0, reading_slabs_ = 0;  // of the reads that have not hung
+  std::size_t cache_bytes_peak_ = 0;                   // of its bound, since the pages were trimmed
   std::uint64_t turns_ = 0;
   std::unique_ptr<platform::Alarm> ticker_;
   std::shared_ptr<char> alive_ = std::make_shared<char>();

@@ -27,7 +27,10 @@ class SlabServer {
 
   SlabServer(platform::Platform platform, const Settings& settings, Asker& asker);
 
-  void set_cache_bytes(std::size_t bytes) { cache_.resize(bytes); }
+  void set_cache_bytes(std::size_t bytes) {
+    cache_.resize(bytes);
+    wake();
+  }
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
   void on_ask(platform::Peer from, Ask ask);

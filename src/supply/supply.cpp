@@ -35,14 +35,18 @@ struct Supply::Parts {
     return shared;
   }
 
-  // Jobs on one mesh share it.
+  // Jobs on one mesh share it. While a job reads it, it takes twice as much.
   std::size_t memory_beside_meshes() const {
     std::map<std::uint64_t, std::size_t> meshes;
-    for (const auto& [id, shelf] : shelves)
-      if (const auto& mesh = shelf->field().mesh) meshes[mesh->hash] = job::mesh_bytes(*shelf->job);
-    std::size_t left = settings.memory_bytes;
-    for (const auto& [hash, bytes] : meshes) left -= std::min(left, bytes);
-    return std::max(left, settings.memory_bytes / 4);
+    std::size_t taken = 0;
+    for (const auto& [id, shelf] : shelves) {
+      if (!shelf->field().mesh) continue;
+      const std::size_t bytes = job::mesh_bytes(*shelf->job);
+      taken +=
+          !shelf->grid_tables ? 2 * bytes : bytes - std::exchange(meshes[shelf->field().mesh->hash], bytes);
+    }
+    return std::max(settings.memory_bytes - std::min(settings.memory_bytes, taken),
+                    settings.memory_bytes / 8);
   }
 
   void divide_memory() {
@@ -88,8 +92,8 @@ class Supply::Parts::Handle final : public JobSupply {
       for (std::uint64_t& session : shelf_->sessions) session = ~session;
     if (shelf_->field().flow == field::Flow::files) shelf_->dataset = parts_.dataset_of(*shelf_);
     parts_.cache->open(id, shelf_->brick_bytes(), shelf_->backward());
+    grid_.emplace(parts_.platform, parts_.grids, shelf_, [this] { parts_.divide_memory(); });
     parts_.divide_memory();
-    grid_.emplace(parts_.platform, parts_.grids, shelf_);
     if (!shelf_->dataset) return;
     parts_.fetcher.open(shelf_);
     shelf_->fetch = [this](field::BrickKey key, const std::shared_ptr<Slot>& slot,

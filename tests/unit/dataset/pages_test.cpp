@@ -33,6 +33,18 @@ TEST(Pages, SmallBlocksGoBackToTheSystemWithTheLastOfThem) {
   EXPECT_LT(resident_bytes(), before + 24 * MiB);
 }
 
+TEST(Pages, SparesGoBackWhenTheAllowanceFalls) {
+  Pages pages;
+  std::vector<std::shared_ptr<float>> slabs(64);
+  for (std::shared_ptr<float>& slab : slabs) *(slab = pages.allocate(MiB / 4)) = 7;
+  slabs.resize(8);
+  const std::size_t before = resident_bytes();
+  pages.allow(16 * MiB);
+  pages.trim();
+  EXPECT_NEAR(static_cast<double>(before - resident_bytes()), 48.0 * MiB, 4.0 * MiB);
+  for (const std::shared_ptr<float>& slab : slabs) EXPECT_EQ(*slab, 7);
+}
+
 TEST(Pages, ASpareBlockMakesWayOnlyBeyondTheAllowance) {
   for (const std::size_t allowed : {3 * MiB, 3 * MiB - 1}) {
     Pages pages;
