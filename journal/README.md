@@ -39,6 +39,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Scouts gain nothing over reaction](scouts.md)
 - [What the two tiers buy](two-tiers.md)
 - [Stepping threads run the event loop](no-thread-for-the-loop.md)
+- [One loop serves 32 cores, and not 128](a-lighter-loop.md)
 - [Network threads move the bytes, and the loop passes frames](network-threads.md)
 - [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
 - [Stepping in a cluster: a sixth off, from four small things](stepping-in-a-cluster.md)
@@ -67,6 +68,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Short lives and frequent records are bound by cold memory](short-lives-and-many-records.md)
 - [Results travel packed and gathered, and pass the page cache by](fewer-bytes-and-letters.md)
 - [Results and hops are packed by the bit, and second copies avoid a slow partner](packing-by-the-bit.md)
+- [Results cross links as distances from a base](results-on-the-wire.md)
 - [Slices are stored packed](packed-slices.md)
 - [Small gains in grids and Python, which were not taken](small-gains-in-grids-and-python.md)
 - [A node's `new` is jemalloc's, and nothing else is](the-heap.md)

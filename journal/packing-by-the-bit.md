@@ -1,6 +1,6 @@
 # Results and hops are packed by the bit, and second copies avoid a slow partner
 
-Chunks are now [packed as they are made](packed-slices.md), and not for each link.
+Chunks are now [packed as they are made](packed-slices.md), and not for each link. Results have [a packer of their own](results-on-the-wire.md).
 
 **The problem.** On [102 machines](a-hundred-machines.md) a node sent 2.6 GB of `member`, on links of 130 to 290 MB/s, and the system took 26 of its 74 processor seconds. Most of the bytes were results.
 [The first packer](fewer-bytes-and-letters.md) gave each word 0, 2, 3 or 4 bytes, and two more bits to say which. It left hops, checkpoints in chunks, and each trajectory's first record as they were.
