@@ -126,7 +126,6 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
   for (int axis = 0; axis < 3; ++axis)
     small->job.plan.grid.tile[axis] =
         plan.grid.tile[axis] * small->job.plan.bricks.cells[axis] / plan.bricks.cells[axis];
-  small->job.plan.sum_legs = plan.sum_legs;
   small->job.plan.sum_parts = plan.sum_parts;
   const double field_byte_weight = brick_floats(full) / brick_floats(small->job);
   return Miniature{full, std::move(*small), field_byte_weight, std::move(coarse)};
