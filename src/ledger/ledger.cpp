@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint32_t audited_shards = 4;
 constexpr std::size_t unstored_legs_max = 4;  // of a shard
 constexpr std::uint32_t open_legs_max = 24;
+constexpr std::chrono::seconds wary_for{30};  // after a roll call
 constexpr std::size_t held_bytes_unfelt = 4 * MiB;
 constexpr std::size_t posting_bytes = MiB;  // about half a millisecond's work
 // Of results that wait for tasks. Beyond the wanted amount none waits for company.
@@ -290,6 +291,7 @@ void Ledger::chase(Survey survey, bool holds_released) {
 }
 
 void Ledger::begin_roll(std::uint32_t number, const std::function<bool(std::uint32_t)>& is_called) {
+  wary_until_ = platform_.clock.now() + wary_for;
   for (auto& [index, shard] : shards_) {
     shard.roll = (shard.has_begun || shard.is_away) && is_called(job_.member_of_shard(index)) ? number : 0;
     shard.roll_batch.reset();
@@ -321,10 +323,15 @@ std::vector<std::uint32_t> Ledger::shards() const {
   return numbers;
 }
 
+// Losses hold the oldest legs open. If the other particles ran on meanwhile, each home that is lost would
+// take ever more legs with it. So after a loss as few are open as a home of sums allows.
 job::LegLimits Ledger::leg_limits() const {
+  const std::uint32_t legs = platform_.clock.now() < wary_until_
+                                 ? std::min(open_legs_, std::max(job_.plan.sum_legs, job::open_legs_min + 1))
+                                 : open_legs_;
   job::LegLimits limits;
   for (const auto& [number, shard] : shards_) {
-    if (shard.oldest_leg) job::lower(limits, job_.member_of_shard(number), *shard.oldest_leg + open_legs_);
+    if (shard.oldest_leg) job::lower(limits, job_.member_of_shard(number), *shard.oldest_leg + legs);
   }
   return limits;
 }

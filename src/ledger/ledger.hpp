@@ -139,6 +139,7 @@ class Ledger {
   std::uint32_t open_legs_;       // that each of them has room for
   std::size_t unstored_bytes_ = 0, sealing_bytes_ = 0;
   std::size_t held_bytes_ = 0, memory_bytes_ = 0;
+  platform::Instant wary_until_{};
   bool warned_of_room_ = false;
   Inbox inbox_{job_};
   std::set<std::uint32_t> postable_;  // shards that may have something for a posting

@@ -318,6 +318,18 @@ TEST_F(OneShard, WithLittleMemoryParticlesMayBeOnlyOneLegAheadOfTheOldest) {
   EXPECT_EQ(ledger->leg_limits().at(0), job::open_legs_min + 1);
 }
 
+TEST_F(OneShard, FewLegsAreOpenForAWhileAfterARollCall) {
+  job.plan.sum_legs = 4;
+  begin();
+  const std::uint32_t usual = ledger->leg_limits().at(0);
+  EXPECT_GT(usual, 4U);
+  ledger->begin_roll(1, [](std::uint32_t) { return true; });
+  world.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(ledger->leg_limits().at(0), 4U);
+  world.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(ledger->leg_limits().at(0), usual);
+}
+
 TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHomeAndThenSoIsTheNextAtOnce) {
   begin();
   const auto lose = [&] {
