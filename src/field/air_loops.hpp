@@ -353,14 +353,8 @@ class AirInVectors final : public AirLanes {
     });
   }
 
-  // Altitudes rise from level to level, so a layer that reaches one is the layer that the definition finds.
-  void find_zs(const Lanes<double>& altitudes, const Lanes<double>& heights, Lanes<double>& zs) {
-    Layers& layers = at_height_;
-    each_of(live_ & lanes_where(count_, [&](auto i) { return get(layers.columns, i) != get(columns_, i); }),
-            [&](int lane) {
-              if (const std::optional<AirColumn> column = column_of(lane))
-                load(layers, lane, *column, layers.numbers[lane]);
-            });
+  // Returns the lanes whose altitudes are in their layers. Those get the negative of their ascents.
+  LaneMask ascents_within(Layers& layers, const Lanes<double>& altitudes, Lanes<double>& zs) const {
     blend(layers);
     LaneMask kept = 0;
     each_with(live_, [&](auto i) {
@@ -371,6 +365,42 @@ class AirInVectors final : public AirLanes {
                   Longs((layer.low < altitude) & (altitude <= layer.high) & (get(layers.ap[1], i) < far)))}
               << i;
     });
+    return kept;
+  }
+
+  // Turbulence changes most particles' layers at every step. The ground's temperature and a usual lapse rate
+  // mostly tell the new one, with no search. Their heights are asked for next, so that layer serves both.
+  void guess_layers(LaneMask lanes, const Lanes<double>& heights) {
+    alignas(64) Lanes<double> guesses;
+    each_with(lanes, [&](auto i) {
+      const Doubles height = get(heights, i),
+                    kelvins = widened(read<HalfFloats>(&at_ground_.blended[0][i])) - 0.003 * height;
+      const Doubles ascent = height / (metres_per_kelvin * kelvins);
+      put(guesses, i,
+          get(grounds_, i) * detail::exp(ascent > 0 ? (ascent < 10 ? -ascent : all_of(-10)) : Doubles{}));
+    });
+    each_of(lanes, [&](int lane) {
+      if (const std::optional<AirColumn> column = column_of(lane)) {
+        const std::int32_t number = column->holding(guesses[lane]);
+        load(at_height_, lane, *column, number);
+        load(at_z_, lane, *column, number);
+      }
+    });
+  }
+
+  // Altitudes rise from level to level, so a layer that reaches one is the layer that the definition finds.
+  void find_zs(const Lanes<double>& altitudes, const Lanes<double>& heights, Lanes<double>& zs) {
+    Layers& layers = at_height_;
+    each_of(live_ & lanes_where(count_, [&](auto i) { return get(layers.columns, i) != get(columns_, i); }),
+            [&](int lane) {
+              if (const std::optional<AirColumn> column = column_of(lane))
+                load(layers, lane, *column, layers.numbers[lane]);
+            });
+    LaneMask kept = ascents_within(layers, altitudes, zs);
+    if (const LaneMask strays = live_ & ~kept; std::popcount(strays) >= 28) {
+      guess_layers(strays, heights);
+      kept = ascents_within(layers, altitudes, zs);
+    }
     each_of(live_ & ~kept, [&](int lane) {
       const std::optional<AirColumn> column = column_of(lane);
       if (!column) return;
