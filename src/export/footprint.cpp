@@ -64,7 +64,8 @@ Result<> check_footprint(const job::Job& job, const job::Grid& grid) {
     return bad_input("--as footprint needs a job that is traced backward; put time.end before time.start");
   if (job::decays(job.physics) && grid.weight.empty() && grid.weight_is != factor) {
     return bad_input(fmt::format(
-        "--as footprint: half_life_days makes the mass decay, but the grid \"{}\" counts particles; add to "
+        "--as footprint: half_life_days or deposition takes mass away, but the grid \"{}\" counts particles; "
+        "add to "
         "its [[grid]]:\n"
         "  weight = \"mass\"\n"
         "For a gas that does not decay, add weight_is = \"factor\" in its place, or --weight-is factor",

@@ -49,6 +49,19 @@ void check_dispersion(const Section& parameters, const Job& job) {
 
 }  // namespace
 
+// A program has its parameters in the text of its call, which is JSON within JSON.
+bool deposits(const Physics& physics) {
+  const bool is_program = physics.program.find("\"disperse\"") != std::string::npos;
+  if (!is_program && physics.builtin != "atmosphere" &&
+      physics.source.find("tidewright/dispersion.hpp") == std::string::npos)
+    return false;
+  return std::ranges::any_of(
+      std::array{"density", "dry_velocity", "surface_resistance", "rain"}, [&](const char* name) {
+        return is_program ? physics.program.find(fmt::format(R"(\"{}\":)", name)) != std::string::npos
+                          : physics.parameters.contains(name);
+      });
+}
+
 bool disperses(const Physics& physics) {
   return physics.builtin == "atmosphere" &&
          (physics.parameters.contains("density") || physics.parameters.contains("diameter") ||

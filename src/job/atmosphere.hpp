@@ -10,6 +10,9 @@ namespace tidewright::job {
 std::string why_not_cape(const field::Variable& variable, const field::Description& field);
 std::string why_not_above_ground(const field::Variable& variable);
 
+// Whether a tw::Dispersion takes mass from its particles.
+bool deposits(const Physics& physics);
+
 // For any physics but the built-in one, the rest do nothing.
 
 // Whether it has a parameter of turbulence, settling or deposition.

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "dataset/cf/units.hpp"
+#include "job/atmosphere.hpp"
 #include "job/grid_reach.hpp"
 #include "job/same_units.hpp"
 #include "job/samples/sample_keys.hpp"
@@ -188,7 +189,7 @@ std::string weight_units(const Job& job, const Grid& grid) {
 bool decays(const Physics& physics) {
   const auto found = physics.parameters.find("half_life_days");
   const double* days = found == physics.parameters.end() ? nullptr : std::get_if<double>(&found->second);
-  return days && *days > 0;
+  return (days && *days > 0) || deposits(physics);
 }
 
 void warn_of_unseen_decay(const Job& job) {
@@ -196,11 +197,11 @@ void warn_of_unseen_decay(const Job& job) {
     if (job.timeline.dt > 0 || !decays(job.physics) || !grid.weight.empty() || grid.edges[2].empty() ||
         grid.weight_is == Grid::WeightKind::factor)
       continue;
-    fmt::print(
-        stderr,
-        "tidewright: warning: the grid \"{}\" counts particles, so it does not see half_life_days. For "
-        "a footprint, add weight = \"mass\"; or if nothing is to decay, weight_is = \"factor\"\n",
-        grid.name);
+    fmt::print(stderr,
+               "tidewright: warning: the grid \"{}\" counts particles, so it does not see half_life_days or "
+               "deposition. For "
+               "a footprint, add weight = \"mass\"; or if nothing is to decay, weight_is = \"factor\"\n",
+               grid.name);
   }
 }
 

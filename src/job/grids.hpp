@@ -22,7 +22,7 @@ Result<> complete_grids(Job& job);
 
 // What each grid's weight is, from as little of a job file as says so.
 field::Decisions decisions_on_weights(const Section& root, const Physics& physics);
-bool decays(const Physics& physics);  // by a half_life_days, which a grid without a weight does not see
+bool decays(const Physics& physics);  // or is deposited, which a grid without a weight does not see
 // An export refuses such a grid's footprint. This says so before the tracing, when its sums may be all that
 // is wanted.
 void warn_of_unseen_decay(const Job& job);

@@ -13,8 +13,8 @@ namespace {
 
 constexpr double running = INFINITY;  // as a period: a total that is never reset
 
-constexpr InputKind kinds[] = {{"boundary_layer", "m", 0, 20'000, 1000},
-                               {"boundary_layer_height", "m", 0, 20'000, 1000},
+constexpr InputKind kinds[] = {{"boundary_layer", "m", 0, 20'000, 100},
+                               {"boundary_layer_height", "m", 0, 20'000, 100},
                                {"stress_x", "N m-2", -200, 200, 0, true},
                                {"stress_y", "N m-2", -200, 200, 0, true},
                                {"friction_velocity", "m s-1", 0, 15, 0.1},
@@ -24,8 +24,8 @@ constexpr InputKind kinds[] = {{"boundary_layer", "m", 0, 20'000, 1000},
                                {"roughness", "m", 0, 100, 1},
                                {"rain", "mm h-1", 0, 2000, 1, true},
                                {"convective_rain", "mm h-1", 0, 2000, 1, true},
-                               {"rain_top", "m", 0, 50'000, 1000},
-                               {"cloud_base", "m", 0, 50'000, 1000}};
+                               {"rain_top", "m", 0, 50'000, 100},
+                               {"cloud_base", "m", 0, 50'000, 100}};
 
 const InputKind& kind_of(std::string_view parameter) {
   const InputKind* kind = std::ranges::find(kinds, parameter, &InputKind::parameter);

@@ -179,3 +179,14 @@ def test_what_needs_the_air_names_its_keys() -> None:
             trace("WRF", **without | wish)
     with pytest.raises(tw.BadInput, match="has columns.*surface_pressure"):
         trace("WRF", seeds=np.array(SEEDS), sample=sample, surface_pressure=None)
+
+
+@pytest.mark.parametrize("model", MODELS)
+def test_turbulence_keeps_the_air_over_a_mountain_mixed(model: str) -> None:
+    parameters = {"boundary_layer_height": 3000, "friction_velocity": 0.3, "heat_flux": 100}
+    seeds = well_mixed(60_000)
+    seeds = seeds[seeds.z - terrain(seeds.lon, seeds.lat) < 2990]
+    heights = trace(model, is_calm=True, seeds=seeds, parameters=parameters).height.values
+    before, after = (np.histogram(heights[:, end], 3, (0, 3000))[0] for end in (0, -1))
+    assert np.nanstd(heights[:, -1] - heights[:, 0]) > 1000
+    np.testing.assert_allclose(after, before, rtol=0.04)

@@ -133,7 +133,7 @@ def test_resistances_give_the_dry_velocity(tmp_path):
     laminar = 2 * (viscosity / 1e-6 / 0.72) ** (2 / 3) / (KARMAN * 0.3)
     gas = {"surface_resistance": 150, "gas_diffusivity": 1e-6, "roughness": 0.001}
     assert dry_velocity(tmp_path, gas, 6) == pytest.approx(1 / (aerodynamic + laminar + 150), rel=0.03)
-    for diameter in (1e-8, 7e-6):  # one diffuses to the ground, and the other strikes it
+    for diameter in (1e-8, 9e-6):  # one diffuses to the ground, and the other strikes it
         speed = settling_speed(tmp_path, diameter, 1000, KELVINS, DENSITY)
         brownian = 1.380649e-23 * KELVINS * speed / (1000 * G * np.pi * diameter**3 / 6)  # Einstein's relation
         laminar = 1 / (0.3 * ((viscosity / brownian) ** (-2 / 3) + 10 ** (-3 * G * viscosity / (speed * 0.3**2))))

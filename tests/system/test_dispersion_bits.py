@@ -168,3 +168,20 @@ def test_the_processes_in_any_mixture(tmp_path):
         paths = model.records(job)
         assert paths.equals(model.records(job, "--fast"))
         assert [name in paths and paths[name].max() > 0 for name in ("dry", "wet")] == [bool(dry), bool(wet)]
+
+
+@pytest.mark.parametrize("source", [None, "ash.py", "batch.cpp"])
+def test_a_footprint_cannot_pass_over_deposition(tmp_path, source):
+    if source:
+        (tmp_path / source).write_text(SOURCES[source])
+    job = study(
+        tmp_path, source and {"source": source}, time={"start": "2020-01-01T06:00:00Z", "end": "2020-01-01T05:00:00Z"}
+    )
+    keys = tomllib.loads(job.read_text())
+    for weight, code in (({}, 2), ({"weight": "mass"}, 0)):
+        keys["grid"] = [{"name": "g", "x": [0, 20, 10], "y": [40, 55, 5], "vertical": "height", "z": [0, 100]} | weight]
+        job.write_text(tomli_w.dumps(keys))
+        said = tidewright(
+            "reference", job, "--grid", "g", "--as", "footprint", "-o", tmp_path / "g.nc", expect=code
+        ).stderr
+        assert ("deposition" in said) == (not weight)
