@@ -46,7 +46,10 @@ struct Record {
 
 TEST(Pools, ALostMachinesWorkAndHomesStayInItsPool) {
   Record record;
-  EXPECT_SOUND(tell(three_pools(), [&](const Stage& stage) {
+  Scenario scenario = three_pools();
+  scenario.costs.step_ns *= 2;
+  scenario.costs.overrun_max = 1s;  // or else tasks are cut short, and the other pools end before 7 s
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
     record.watch(stage);
     stage.world.after(3s, [stage] { stage.cluster.machine(7).lose_power(); });
     // The other pools end sooner, and then lend their nodes.
