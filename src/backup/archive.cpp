@@ -38,7 +38,7 @@ Result<std::optional<Manifest>> read_manifest(const Place& place) try {
 Result<> write_manifest(const Place& place, const Manifest& manifest) {
   const std::string text =
       Json{{"format", format}, {"jobs", manifest}}.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
-  return place.write(manifest_name, std::as_bytes(std::span(text)));
+  return place.write(manifest_name, {std::as_bytes(std::span(text))});
 }
 
 std::string folder_of(const control::JobStatus& done) {
@@ -132,10 +132,9 @@ Result<> PackWriter::add(std::uint64_t number, SharedView chunk) {
 
 Result<> PackWriter::write_pack() {
   return writes_.add(pack_.bytes, [this, pack = pack_, chunks = std::exchange(chunks_, {})] {
-    Bytes bytes;
-    bytes.reserve(pack.bytes);
-    for (const SharedView& chunk : chunks) append(bytes, chunk.view());
-    return folder_.write(pack.name(of_seeds_), bytes);
+    std::vector<ByteView> pieces;
+    std::ranges::transform(chunks, std::back_inserter(pieces), &SharedView::view);
+    return folder_.write(pack.name(of_seeds_), pieces);
   });
 }
 

@@ -58,7 +58,7 @@ Result<std::optional<std::uint64_t>> back_up_job(client::Client& client, Workfor
     TW_TRY(entry);
     const Bytes bytes = stored::encode(*entry);
     TW_TRY(folder.create());
-    TW_TRY(folder.write(entry_name, bytes));
+    TW_TRY(folder.write(entry_name, {bytes}));
     added = bytes.size();
   }
   TW_TRY(entry);
@@ -137,7 +137,7 @@ Result<> back_up(client::Client& client, const Place& place, const std::set<JobI
     }
   }
   TW_TRY(read_manifest(place));
-  if (!data_folders_in(place).empty())
+  if (const auto copies = data_folders_in(place); copies && !copies->empty())
     return bad_input(place.root() + " holds data folders of nodes; give the back-up a folder of its own");
   TW_TRY(place.create());
 

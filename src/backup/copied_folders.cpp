@@ -22,11 +22,23 @@ constexpr int depth_max = 3;  // as in PLACE/nodes/0/data
 constexpr std::uint64_t glance_bytes = sizeof(store::Mark) + sizeof(store::ChunkHeader),
                         search_bytes = 64 * KiB;
 
-void find_data_folders(const Place& place, int depth, std::vector<fs::path>& found) {
-  if (deploy::is_data_folder(place.root())) return found.emplace_back(place.root()), void();
-  if (depth == depth_max) return;
-  for (const std::string& name : place.folders().value_or(std::vector<std::string>()))
-    if (!job_named_by(name)) find_data_folders(place.inside(name), depth + 1, found);
+Result<> find_data_folders(const Place& place, int depth, std::vector<fs::path>& found) {
+  const auto names = place.folders();
+  TW_TRY(names);
+  if (deploy::is_data_folder(place.root())) {
+    found.emplace_back(place.root());
+    return {};
+  }
+  for (const std::string& name : *names)
+    if (depth < depth_max && !job_named_by(name) && name != "lost+found")
+      TW_TRY(find_data_folders(place.inside(name), depth + 1, found));
+  return {};
+}
+
+Result<store::DeedFile> read_deed(const fs::path& path, JobId job) {
+  return platform::read_text(path).map([job](const std::string& text) {
+    return store::deed_file_in(std::as_bytes(std::span(text)), job, std::nullopt);
+  });
 }
 
 auto paths_of(const std::multimap<JobId, fs::path>& files, JobId id) {
@@ -36,15 +48,14 @@ auto paths_of(const std::multimap<JobId, fs::path>& files, JobId id) {
 
 }  // namespace
 
-std::vector<fs::path> data_folders_in(const Place& place) {
+Result<std::vector<fs::path>> data_folders_in(const Place& place) {
   std::vector<fs::path> found;
-  if (!place.is_in_bucket()) find_data_folders(place, 0, found);
+  if (!place.is_in_bucket()) TW_TRY(find_data_folders(place, 0, found));
   return found;
 }
 
 Result<CopiedFolders> CopiedFolders::open(const std::vector<fs::path>& folders) {
   CopiedFolders copies;
-  copies.folders_ = folders;
   for (const fs::path& folder : folders) {
     const auto files = Place(folder).files();
     TW_TRY(files);
@@ -57,6 +68,19 @@ Result<CopiedFolders> CopiedFolders::open(const std::vector<fs::path>& folders) 
         (name.ends_with(store::seeds_suffix) ? copies.seeds_ : copies.results_).emplace(*job, folder / name);
     }
   }
+  // Notes are sealed with their cluster's id, which only a deed or the cluster file gives.
+  std::set<store::ClusterId> clusters;
+  for (const JobId job : copies.jobs()) {
+    for (const fs::path& path : paths_of(copies.deeds_, job)) {
+      const auto file = read_deed(path, job);
+      if (!file || !file->cluster) continue;
+      clusters.insert(*file->cluster);
+      break;
+    }
+  }
+  for (const store::ClusterId cluster : clusters)
+    for (const fs::path& folder : folders)
+      copies.deleted_.merge(deploy::deletions_in(folder, cluster, 0).value_or(std::set<JobId>()));
   return copies;
 }
 
@@ -68,22 +92,13 @@ std::set<JobId> CopiedFolders::jobs() const {
 }
 
 CopiedJob CopiedFolders::job(JobId id) const {
-  CopiedJob found{id};
+  CopiedJob found{id, deleted_.contains(id)};
   store::Deed deed;
-  std::set<store::ClusterId> clusters;
   std::string trouble;
   for (const fs::path& path : paths_of(deeds_, id)) {
-    const Result<std::string> text = platform::read_text(path);
-    if (!text) trouble = text.error().message;
-    if (!text) continue;
-    store::DeedFile file = store::deed_file_in(std::as_bytes(std::span(*text)), id, std::nullopt);
-    if (file.cluster) clusters.insert(*file.cluster);
-    store::merge(deed, std::move(file.deed));
+    Result<store::DeedFile> file = read_deed(path, id);
+    file ? store::merge(deed, std::move(file->deed)) : void(trouble = file.error().message);
   }
-  for (const store::ClusterId cluster : clusters)
-    for (const fs::path& folder : folders_)
-      found.is_deleted |= deploy::deletions_in(folder, cluster, 0).value_or(std::set<JobId>()).contains(id);
-
   const auto kept = stored::decode<control::KeptRecord>(deed.record);
   const auto job = stored::decode<job::Job>(deed.definition);
   if (kept && kept->record.status.digest && job) {

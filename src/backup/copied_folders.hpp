@@ -9,7 +9,7 @@
 namespace tidewright::backup {
 
 // The place itself, those in it, or those of `up`'s folder. None in a bucket.
-std::vector<std::filesystem::path> data_folders_in(const Place& place);
+Result<std::vector<std::filesystem::path>> data_folders_in(const Place& place);
 
 struct CopiedJob {
   JobId id = 0;
@@ -50,7 +50,7 @@ class CopiedFolders {
   Chunks chunks_of(const Shards& all) const;
 
  private:
-  std::vector<std::filesystem::path> folders_;
+  std::set<JobId> deleted_;
   std::multimap<JobId, std::filesystem::path> deeds_, results_, seeds_;
 };
 

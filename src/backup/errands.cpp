@@ -114,6 +114,7 @@ Result<> Workforce::copy(const Errand& whole, const std::vector<std::uint32_t>& 
     const exports::Scribes scribes = exports::Scribes::of(connection, *view, whole.shards.job);
     const Result<exports::Tally> dealt = exports::deal(
         scribes, {.task = "do it",
+                  .is_of_errands = true,
                   .message = {.store = whole.folder + "/" + entry_name},
                   .parts = ranges_of(shards, shard_bytes, exports::writers_among(scribes)),
                   .complete = [&](exports::Part& part) { part.errand = wire::encode(errand_of(part.bands)); },

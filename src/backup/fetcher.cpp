@@ -61,7 +61,7 @@ void Fetcher::ask(std::uint64_t number, Wanted& wanted) {
 
 void Fetcher::on_message(platform::Peer from, store::Message message) {
   const auto* busy = std::get_if<store::Busy>(&message);
-  auto* fetched = std::get_if<store::Fetched>(&message);
+  const auto* fetched = std::get_if<store::Fetched>(&message);
   if (busy == nullptr && fetched == nullptr) return;
   const auto found =
       wanted_.find(busy ? busy->id - 1 : shards_.number_of(fetched->key.shard, fetched->key.leg));
@@ -73,7 +73,7 @@ void Fetcher::on_message(platform::Peer from, store::Message message) {
   const bool has_room = held_bytes_ < held_bytes_max || std::next(found) == wanted_.end();
   if (fetched != nullptr && !fetched->chunk.empty() && has_room) {
     held_bytes_ += chunk_bytes_ = fetched->chunk.size();
-    wanted.chunk = SharedView(std::move(fetched->chunk));
+    wanted.chunk = network_.keep(fetched->chunk);
     wanted.holder = from;
     return;
   }

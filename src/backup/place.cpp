@@ -109,9 +109,16 @@ Result<> Place::create() const {
   return error ? bad_input(cannot("make", root_, error).value().message) : Result<>();
 }
 
-Result<> Place::write(const std::string& name, ByteView bytes) const {
-  if (is_in_bucket()) return Buckets::get().put(path_of(name), bytes);
-  return exports::write_whole(path_of(name), bytes, root_).and_then([&] { return exports::sync(root_); });
+Result<> Place::write(const std::string& name, const std::vector<ByteView>& pieces) const {
+  if (!is_in_bucket())
+    return exports::write_whole(path_of(name), pieces, root_).and_then([&] { return exports::sync(root_); });
+  if (pieces.size() == 1) return Buckets::get().put(path_of(name), pieces[0]);
+  std::size_t size = 0;
+  for (const ByteView piece : pieces) size += piece.size();
+  Bytes bytes;
+  bytes.reserve(size);
+  for (const ByteView piece : pieces) append(bytes, piece);
+  return Buckets::get().put(path_of(name), bytes);
 }
 
 void Place::tidy() const {

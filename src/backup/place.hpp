@@ -30,7 +30,7 @@ class Place {
 
   Result<> create() const;  // its parent must exist
   // Durably, and whole or not at all.
-  Result<> write(const std::string& name, ByteView bytes) const;
+  Result<> write(const std::string& name, const std::vector<ByteView>& pieces) const;
   // Removes what writes that were killed have left.
   void tidy() const;
 

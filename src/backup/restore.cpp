@@ -23,7 +23,7 @@ constexpr platform::Duration reported_within = 10s, standstill_max = 2min;
 // A job that a back-up has whole, as far as can be told without reading its chunks.
 struct Source {
   Entry entry;
-  ChunkSource seeds;
+  std::function<ChunkSource()> open_seeds;  // for one walk
   std::function<Result<>(JobId as, const std::vector<std::uint32_t>& shards)> bring;
 };
 
@@ -47,16 +47,15 @@ class Restorer {
     const Entry& entry = source.entry;
     const Result<JobId> id = submit(entry);
     TW_TRY(id);
-    const Result<JobStatus> status = client_.status(*id);
-    TW_TRY(status);
     // The seeds come first, since the last chunk makes the job done. It is still worth having without them.
-    const bool lacks_seeds = !status->digest || (status->shortage && status->shortage->seed_copies == 0U);
-    const Result<> seeded = lacks_seeds ? upload_seeds(source, *id) : Result<>();
-    if (!seeded && seeded.error().kind != Error::Kind::bad_input) return seeded;
+    Result<bool> seeded = supply_seeds(source, *id);
+    if (!seeded && seeded.error().kind != Error::Kind::bad_input) return tl::unexpected(seeded.error());
+    const bool is_new = seeded.value_or(true);
     const Result<std::uint64_t> shards = bring_until_done(source, *id);
     TW_TRY(shards);
+    if (seeded && is_new) seeded = supply_seeds(source, *id);  // their holders may have been lost meanwhile
     Copied copied{.id = entry.status.id, .name = entry.status.name, .id_in_cluster = *id};
-    if (*shards > 0 || lacks_seeds) copied.bytes = entry.status.stored_bytes / entry.job.shards() * *shards;
+    if (*shards > 0 || is_new) copied.bytes = entry.status.stored_bytes / entry.job.shards() * *shards;
     tell_(copied);
     if (seeded) return {};
     return failure("its results are restored, but without its seeds they could not be traced again: " +
@@ -87,16 +86,19 @@ class Restorer {
     return failure(fmt::format("this cluster has restored and deleted it {} times; use another", ids_max));
   }
 
-  // Bad input if the back-up's are damaged.
-  Result<> upload_seeds(const Source& source, JobId id) {
-    const Shards seeds = source.entry.seeds();
-    return walk(seeds, source.seeds, [&](std::uint64_t piece, const SharedView& chunk) -> Result<> {
+  // Returns whether the cluster may have lacked them. Bad input if the back-up's are damaged.
+  Result<bool> supply_seeds(const Source& source, JobId id) {
+    const Result<JobStatus> status = client_.status(id);
+    if (!status) return unavailable(status.error().message);
+    if (status->digest && !(status->shortage && status->shortage->seed_copies == 0U)) return false;
+    const auto upload = [&](std::uint64_t piece, const SharedView& chunk) -> Result<> {
       const std::vector<std::uint32_t> offsets = store::slice_offsets(chunk.view());
       const ByteView rows = store::sums_in(chunk.view().subspan(offsets[0], offsets.back() - offsets[0]));
       const auto number = static_cast<std::uint32_t>(piece);
       return client_.upload(
           {id, number, Bytes(rows.begin(), rows.end()), number + 1, source.entry.job.copies});
-    });
+    };
+    return walk(source.entry.seeds(), source.open_seeds(), upload).map([] { return true; });
   }
 
   // Those with a leg that no living node has. The cluster itself copies what it has once.
@@ -168,11 +170,14 @@ Result<> restore_folder(Restorer& restorer, Workforce& workforce, const Place& p
                     "still has the job, run `backup` again",
                     folder.root(), lacking, all.end));
   }
-  PackReader seeds(folder, true, Packs(*files, entry->seeds()).of(entry->seeds()));
+  const auto open_seeds = [&, seeds = entry->seeds()]() -> ChunkSource {
+    return std::bind_front(&PackReader::take,
+                           std::make_shared<PackReader>(folder, true, Packs(*files, seeds).of(seeds)));
+  };
   const auto bring = [&](JobId as, const std::vector<std::uint32_t>& shards) {
     return workforce.copy({folder.root(), all, as}, shards, packs.bytes() / all.end, &packs);
   };
-  return restorer.restore({std::move(*entry), std::bind_front(&PackReader::take, &seeds), bring});
+  return restorer.restore({std::move(*entry), open_seeds, bring});
 }
 
 Result<> restore_copy(Restorer& restorer, client::Client& client, const CopiedFolders& copies, Entry entry) {
@@ -187,7 +192,23 @@ Result<> restore_copy(Restorer& restorer, client::Client& client, const CopiedFo
     }
     return sender.finish();
   };
-  return restorer.restore({std::move(entry), std::bind_front(&CopiedFolders::Chunks::take, &seeds), bring});
+  const auto open_seeds = [&]() -> ChunkSource {
+    return std::bind_front(&CopiedFolders::Chunks::take, &seeds);
+  };
+  return restorer.restore({std::move(entry), open_seeds, bring});
+}
+
+// So that the cluster lists them as the original did. Entries may be large, so they are read again later.
+template <class Name>
+std::vector<Name> oldest_first(const std::set<Name>& names, const auto& entry_of) {
+  std::multimap<double, Name> by_time;
+  for (const Name& name : names) {
+    const Result<Entry> entry = entry_of(name);
+    by_time.emplace(entry ? entry->status.submitted_at : 0, name);
+  }
+  std::vector<Name> sorted;
+  for (const auto& [time, name] : by_time) sorted.push_back(name);
+  return sorted;
 }
 
 Result<> check_holds(const Place& place, const std::set<JobId>& held, const std::set<JobId>& wanted) {
@@ -200,15 +221,17 @@ Result<> check_holds(const Place& place, const std::set<JobId>& held, const std:
 // Whether a job that is both held and noted as deleted should live is never guessed: it must be named.
 Result<> restore_copies(Restorer& restorer, client::Client& client, const Place& place,
                         const std::set<JobId>& jobs) {
-  const std::vector<std::filesystem::path> folders = data_folders_in(place);
-  if (folders.empty())
+  const auto folders = data_folders_in(place);
+  TW_TRY(folders);
+  if (folders->empty())
     return bad_input(fmt::format("there is no back-up in {}: it has no {}, and no data folders", place.root(),
                                  manifest_name));
-  const Result<CopiedFolders> copies = CopiedFolders::open(folders);
+  const Result<CopiedFolders> copies = CopiedFolders::open(*folders);
   TW_TRY(copies);
   TW_TRY(check_holds(place, copies->jobs(), jobs));
   Problems problems;
-  for (const JobId id : jobs.empty() ? copies->jobs() : jobs) {
+  const auto entry_of = [&](JobId id) { return copies->job(id).entry; };
+  for (const JobId id : oldest_first(jobs.empty() ? copies->jobs() : jobs, entry_of)) {
     CopiedJob job = copies->job(id);
     if (jobs.empty() && (job.is_deleted || !job.may_be_done)) {
       fmt::print(stderr, "tidewright: warning: job {} is left out, since {}\n", job_id_text(id),
@@ -241,15 +264,17 @@ Result<> restore(client::Client& client, const Place& place, const std::set<JobI
   Manifest all = manifest->value_or(Manifest());
   for (const std::string& folder : *found) all.try_emplace(folder);
   std::set<JobId> held;
-  for (const auto& [folder, name] : all) held.insert(*job_named_by(folder));
+  std::set<std::string> wanted;
+  for (const auto& [folder, name] : all) {
+    held.insert(*job_named_by(folder));
+    if (jobs.empty() || jobs.contains(*job_named_by(folder))) wanted.insert(folder);
+  }
   TW_TRY(check_holds(place, held, jobs));
   Workforce workforce(client);
   Problems problems;
-  for (const auto& [folder, name] : all) {
-    const JobId id = *job_named_by(folder);
-    if (!jobs.empty() && !jobs.contains(id)) continue;
+  for (const std::string& folder : oldest_first(wanted, std::bind_front(read_entry, place))) {
     if (const Result<> restored = restore_folder(restorer, workforce, place, folder); !restored)
-      problems.note(id, restored.error().message);
+      problems.note(*job_named_by(folder), restored.error().message);
   }
   if (jobs.empty() && *manifest != all) {
     return failure(

@@ -110,6 +110,7 @@ Result<> Sender::wait_until_below(std::size_t chunks, std::size_t bytes) {
   while (!is_below()) {
     if (stop_.stop_requested()) return unavailable("it is stopping");
     if (waited_ - stored_at_ > patience) {
+      if (complaint_.empty()) return unavailable("too few nodes answer to store its results on two disks");
       return bad_input(
           fmt::format("its results cannot be stored on two disks ({}): free disk space, delete a job, or "
                       "mend or add nodes",

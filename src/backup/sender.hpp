@@ -16,7 +16,7 @@ class Sender final : private client::StoreChannel {
   // The chunks become those of `job`.
   Sender(client::Client& client, JobId job, std::stop_token stop);
 
-  // Both fail if no chunk has found two disks for half a minute.
+  // Both fail if no chunk has found two disks for half a minute. That is bad input if disks refuse them.
   Result<> add(SharedView chunk);
   Result<> finish() { return wait_until_below(1, 1); }
 
@@ -47,7 +47,7 @@ class Sender final : private client::StoreChannel {
   store::Ring ring_;
   std::set<NodeId> shunned_;
   std::map<NodeId, platform::Duration> heard_at_;
-  std::string complaint_ = "too few nodes answer";
+  std::string complaint_;  // of the last disk that refused
   std::map<store::ChunkKey, Pending> pending_;
   std::size_t pending_bytes_ = 0;
   // Its clock stands still while its caller reads, since nothing is sent or heard then.

@@ -18,7 +18,7 @@ constexpr std::size_t writers_max = 256;  // enough to fill a shared file system
 constexpr std::uint64_t parts_per_writer = 4, part_bands_max = 64;
 constexpr int failures_max = 3;
 constexpr Duration poll_interval_min = 5ms, poll_interval_each = 200us;
-constexpr Duration silence_max = 60s, overdue_min = 3s;
+constexpr Duration silence_max = 60s, overdue_min = 3s, errand_time_guessed = 6s;
 
 class Dealer final : private platform::Network::Receiver {
  public:
@@ -69,6 +69,17 @@ class Dealer final : private platform::Network::Receiver {
            (!writer.part || scribes_.clock.now() - writer.heard < silence_max);
   }
 
+  // Errands differ in size, and one that is done twice takes bandwidth from the others. So it is left to a
+  // node that still answers for longer.
+  bool is_overdue(BandRange part, Instant dealt) const {
+    const Instant now = scribes_.clock.now();
+    if (!work_.is_of_errands) return now - dealt > overdue_min + 2 * quickest_;
+    return now - dealt > overdue_min + 2 * slowest_.value_or(errand_time_guessed) ||
+           std::ranges::none_of(writers_, [&](const Writer& writer) {
+             return writer.part == part && now - writer.heard <= overdue_min;
+           });
+  }
+
   void deal_to(Writer& writer) {
     const Instant now = scribes_.clock.now();
     if (!undealt_.empty()) {
@@ -76,7 +87,7 @@ class Dealer final : private platform::Network::Receiver {
       undealt_.pop_front();
     } else {
       const auto overdue = std::ranges::find_if(
-          last_dealt_, [&](const auto& entry) { return now - entry.second > overdue_min + 2 * quickest_; });
+          last_dealt_, [&](const auto& entry) { return is_overdue(entry.first, entry.second); });
       if (overdue == last_dealt_.end()) return;
       writer.part = overdue->first;
     }
@@ -105,13 +116,13 @@ class Dealer final : private platform::Network::Receiver {
       ++writer->failures;
       last_complaint_ =
           fmt::format("no node can {}; from {}: {}", work_.task, writer->address, error->message);
-      if (wanted && error->kind == Error::Kind::bad_input && !work_.message.errand.empty())
-        final_error_ = *error;
+      if (wanted && error->kind == Error::Kind::bad_input && work_.is_of_errands) final_error_ = *error;
       if (wanted) undealt_.push_back(part);
     } else if (wanted) {
       tally_ += std::get<Tally>(outcome->result);
       const Duration took = writer->heard - writer->dealt;
       quickest_ = quickest_ == 0s ? took : std::min(quickest_, took);
+      slowest_ = std::max(slowest_.value_or(took), took);
     }
   }
   void on_broken(platform::Peer) override {}
@@ -122,6 +133,7 @@ class Dealer final : private platform::Network::Receiver {
   std::deque<BandRange> undealt_;
   std::map<BandRange, Instant> last_dealt_;  // the parts that are out
   Duration quickest_ = 0s;
+  std::optional<Duration> slowest_;
   Tally tally_;
   std::string last_complaint_;
   std::optional<Error> final_error_;

@@ -11,6 +11,7 @@ namespace tidewright::exports {
 
 struct Deal {
   const char* task = "write the export";  // as in "no node can ..."
+  bool is_of_errands = false;
   Part message;
   std::deque<BandRange> parts;
   std::function<void(Part&)> complete;  // adds to the message what goes with its bands

@@ -249,15 +249,16 @@ Result<> sync(const fs::path& path) {
   return {};
 }
 
-Result<> write_whole(const fs::path& path, ByteView bytes, const fs::path& scratch) {
+Result<> write_whole(const fs::path& path, std::span<const ByteView> pieces, const fs::path& scratch) {
   const fs::path temporary = scratch / unique_suffix();
   std::ofstream file(temporary, std::ios::binary);
-  file.write(reinterpret_cast<const char*>(bytes.data()), static_cast<std::streamsize>(bytes.size()));
+  for (const ByteView piece : pieces)
+    file.write(reinterpret_cast<const char*>(piece.data()), std::ssize(piece));
   file.close();
-  if (!file) return system_failure("write", path);
-  TW_TRY(sync(temporary));
-  if (::rename(temporary.c_str(), path.c_str()) != 0) return system_failure("write", path);
-  return {};
+  Result<> written = file ? sync(temporary) : system_failure("write", path);
+  if (written && ::rename(temporary.c_str(), path.c_str()) != 0) written = system_failure("write", path);
+  if (!written) ::unlink(temporary.c_str());
+  return written;
 }
 
 }  // namespace tidewright::exports

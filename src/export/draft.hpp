@@ -50,8 +50,9 @@ std::string unique_suffix();  // sixteen hex digits
 // Of a file or a folder.
 Result<> sync(const std::filesystem::path& path);
 
-// Makes `path` hold all of the bytes or leaves it as it was, even if others write it at the same time.
+// Makes `path` hold all of the pieces or leaves it as it was, even if others write it at the same time.
 // The scratch folder must be on the same file system.
-Result<> write_whole(const std::filesystem::path& path, ByteView bytes, const std::filesystem::path& scratch);
+Result<> write_whole(const std::filesystem::path& path, std::span<const ByteView> pieces,
+                     const std::filesystem::path& scratch);
 
 }  // namespace tidewright::exports

@@ -149,7 +149,7 @@ bool is_as_exported(const fs::path& store) {
 bool ZarrStore::is_in_bucket() const { return platform::is_in_bucket(folder_.native()); }
 
 Result<> ZarrStore::put(const fs::path& path, Bytes bytes) const {
-  if (!is_in_bucket()) return write_whole(path, bytes, folder_.parent_path());
+  if (!is_in_bucket()) return write_whole(path, std::array{ByteView(bytes)}, folder_.parent_path());
   bytes.shrink_to_fit();
   const SharedView shared(std::move(bytes));
   return uploads_.add(shared.size(),

@@ -75,9 +75,16 @@ struct Fetch {
 
 struct Fetched {
   ChunkKey key;
-  Bytes chunk;  // empty if it cannot be served
+  ByteView chunk;  // empty if it cannot be served. As in Put, it is the rest of the frame
 
-  void serialize(auto& archive) { archive(key, chunk); }
+  void save(wire::Writer& out) const {
+    out(key);
+    out.put(chunk.data(), chunk.size());
+  }
+  void load(wire::Reader& in) {
+    in(key);
+    chunk = in.take(in.left());
+  }
 };
 
 // The same slices of several legs of a shard. With no slices, it asks only how the legs begin and end.

@@ -29,7 +29,9 @@ void Server::serve(platform::Peer from, const Fetch& request) {
   reading_bytes_ += bytes;
   shelf_.read(request.key, [this, from, bytes, key = request.key](std::optional<Bytes> chunk) {
     reading_bytes_ -= bytes;
-    send(network_, from, Fetched{key, std::move(chunk).value_or(Bytes{})});
+    if (!chunk) return void(send(network_, from, Fetched{key}));
+    network_.send_pieces(from, platform::Channel::store, wire::encode(Message{Fetched{key}}),
+                         {SharedView(std::move(*chunk))});
   });
 }
 

@@ -91,6 +91,7 @@ class Bucket:
         return subprocess.run(["curl", "-fsS", *signing, *header, *arguments], capture_output=True, check=False)
 
     def is_ready(self):
+        self._curl("-X", "PUT", f"{self.endpoint}/wind")
         return self._curl("-T", __file__, f"{self.endpoint}/wind/ready").returncode == 0
 
     def put(self, folder, prefix):
@@ -119,10 +120,12 @@ def seaweedfs(folder):
     """Yields a Bucket."""
     folder.mkdir(parents=True, exist_ok=True)
     program = Path(sys.executable).with_name("weed")
-    names = [f"{part}.port{kind}" for part in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
+    # Two servers that start together would take the same default for any port that is left out. Versions differ in those.
+    usage = subprocess.run([program, "mini", "-h"], capture_output=True, text=True, check=False)
+    names = sorted(set(re.findall(r"^ +-(\w+\.port(?:\.grpc|\.iceberg|\.lance)?) int", usage.stdout + usage.stderr, re.M)))
     ports = dict(zip(names, free_ports(len(names)), strict=True))
     bucket = Bucket(ports["s3.port"])
-    options = "-ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -admin.ui=false -webdav=false -bucket=wind"
+    options = "-ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -admin.ui=false -webdav=false"
     command = [program, "mini", f"-dir={folder}", *options.split(), *(f"-{name}={port}" for name, port in ports.items())]
     with _running(command, bucket.is_ready, folder / "log", os.environ | bucket.env):
         yield bucket

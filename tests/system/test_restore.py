@@ -12,11 +12,15 @@ from typing import Any
 import golden
 import pytest
 import stores
+import test_export_to_buckets
+import test_samples
 import tidewright as tw
 from golden_folder import GRID, grid_of, with_seed_file
 from harness import Cluster, GatedJob, until, write_job
-from test_export_to_buckets import contents, lab, running  # noqa: F401
+from test_export_to_buckets import contents, running
 from writable_bucket import Gate, Lab, refuse
+
+lab = test_export_to_buckets.lab
 
 SMALL = {"tuning": {"leg_steps": 50, "shard_size": 100}}
 # About 50 MiB, which makes several errands.
@@ -76,17 +80,21 @@ def test_jobs_outlive_their_cluster_and_a_repeat_copies_only_what_is_new(start_c
         check_sound(new, job, told[job]["digest"], tmp_path)
     assert new("restore", place).stdout.count("already there") == 2
     assert contents(place) == saved
+    for job in told:
+        new("delete", job)
+    seeded_again = new("restore", place).stdout.splitlines()[0].split()[-1]
+    assert [job["name"] for job in new.status()["jobs"]] == [job["name"] for job in told.values()]
 
     # Its seeds and its definition are enough to trace it again.
-    erase_data(new, f"{seeded}-*.chunks")
-    new.wait(seeded)
-    assert new.read(seeded) == told[seeded]["csv"]
+    erase_data(new, f"{seeded_again}-*.chunks")
+    new.wait(seeded_again)
+    assert new.read(seeded_again) == told[seeded]["csv"]
 
 
 def test_a_deleted_job_comes_back_under_another_id(cluster: Cluster, tmp_path: Path) -> None:
     python = tw.Cluster(cluster.file)
     job, other = (python.submit(with_all_parts(tmp_path)).wait(progress=False) for _ in range(2))
-    records, digest = cluster.read(job.id), job.status()["digest"]
+    records, digest, grid = cluster.read(job.id), job.status()["digest"], job.grid(GRID["name"])
     assert python.backup(tmp_path / "saved", [job, other.id]) in ([job, other], [other, job])
     ids, back = {job.id, other.id}, job
     for _ in range(2):
@@ -95,10 +103,43 @@ def test_a_deleted_job_comes_back_under_another_id(cluster: Cluster, tmp_path: P
         assert restored == python.restore(tmp_path / "saved") and restored[other.id] == other
         assert (back := restored[job.id]).id not in ids and cluster.read(back.id) == records
         check_sound(cluster, back.id, digest, tmp_path)
+        assert back.grid(GRID["name"]).equals(grid)
         ids.add(back.id)
     cluster("status", job.id, expect=2)
     with pytest.raises(tw.BadInput, match="there is no job"):
         python.restore(tmp_path / "saved", back)
+
+
+def test_an_ensembles_samples_come_back_without_their_wind(cluster: Cluster, lab: Lab, tmp_path: Path) -> None:
+    test_samples.air().to_netcdf(tmp_path / "air.nc")
+    job = cluster.trace(test_samples.job_file(tmp_path))
+    cluster("export", job, "--sample", "obs", "-o", tmp_path / "obs.nc")
+    cluster("backup", tmp_path / "saved", job)
+    cluster("delete", job)
+    for wind in set(tmp_path.glob("*.nc")) - {tmp_path / "obs.nc"}:
+        wind.unlink()
+    back = cluster("restore", tmp_path / "saved").stdout.split()[-1]
+    cluster("export", back, "--sample", "obs", "-o", "s3://lab/obs.zarr", env=lab.env)
+    assert tw.open_dataset(lab.save("obs.zarr", tmp_path)).equals(tw.open_dataset(tmp_path / "obs.nc"))
+
+
+def test_a_job_that_is_deleted_while_it_is_restored_leaves_nothing(
+    start_cluster: Any, lab: Lab, tmp_path: Path
+) -> None:
+    cluster = start_cluster(2, env=lab.env)
+    job = cluster.trace(write_job(tmp_path, **SMALL))
+    cluster("backup", "s3://lab", env=lab.env)
+    cluster("delete", job)
+    lab.intercept = gate = Gate(lambda request: request.key.endswith(".results"))
+    with running(cluster, "restore", "s3://lab", env=lab.env) as restore:
+        gate.await_request()
+        (back,) = cluster.status()["jobs"]
+        assert "not done" in cluster("export", back["id"], "-o", tmp_path / "a.nc", expect=1).stderr
+        cluster("delete", back["id"])
+        gate.open()
+        assert restore.wait() == 1 and job in restore.communicate()[1]
+    until(lambda: not any(cluster.folder.glob("nodes/*/data/*.chunks")), "its chunks are erased")
+    assert not cluster.status()["jobs"]
 
 
 def test_it_mends_a_job_that_cannot_be_traced_again(start_cluster: Any, tmp_path: Path) -> None:
@@ -158,7 +199,7 @@ def test_a_real_bucket(start_cluster: Any, tmp_path: Path) -> None:
         check_sound(new, job, old.status(job)["digest"], tmp_path)
 
 
-def test_nodes_that_cannot_write_there_are_done_without(start_cluster: Any, lab: Lab, tmp_path: Path) -> None:  # noqa: F811
+def test_nodes_that_cannot_write_there_are_done_without(start_cluster: Any, lab: Lab, tmp_path: Path) -> None:
     cluster = start_cluster(2, env=lab.env | {"AWS_ACCESS_KEY_ID": "OFANODE"})
     job = cluster.trace(write_job(tmp_path, **SMALL))
     records = cluster.read(job)
@@ -171,7 +212,7 @@ def test_nodes_that_cannot_write_there_are_done_without(start_cluster: Any, lab:
 
 
 @pytest.mark.parametrize("victim", ["the command", "the coordinator", "a paused node"])
-def test_a_fault_in_the_middle_of_each(start_cluster: Any, lab: Lab, tmp_path: Path, victim: str) -> None:  # noqa: F811
+def test_a_fault_in_the_middle_of_each(start_cluster: Any, lab: Lab, tmp_path: Path, victim: str) -> None:
     def with_a_fault(cluster: Cluster, command: str, method: str) -> None:
         lab.intercept = gate = Gate(lambda request: request.command == method and request.key.endswith(".results"))
         with running(cluster, command, "gs://lab/saved", env=lab.env) as process:

@@ -49,7 +49,9 @@ struct Buckets::Call {
 };
 
 Result<> check_bucket_url(const std::string& url) {
-  TW_TRY(check_for_secrets(url));
+  if (!check_for_secrets(url))
+    return bad_input(
+        "the URL holds a password, a token or a signature; give those by the usual variables or files");
   const auto [bucket, key] = bucket_and_key(url);
   const std::string parts = "/" + key + (key.empty() || key.ends_with('/') ? "" : "/");
   if (!check_bucket_name(bucket, ":"))
