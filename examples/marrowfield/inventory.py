@@ -41,9 +41,9 @@ def write_soundings(path: Path) -> None:
     lat = 360 * (seconds / 5930 % 1) - 90
     seconds, lat = seconds[(lat > 0) & (lat < 70)], lat[(lat > 0) & (lat < 70)]
     lon = (15 * (13.5 - seconds / 3600) - 0.2 * lat + 180) % 360 - 180
-    lines = ["time,lon,lat," + ",".join(f"kernel_{level}" for level in range(5))]
+    lines = ["time,lon,lat," + ",".join(f"kernel_{level}" for level in range(3))]
     for time, x, y in zip(np.datetime64("2020-01-01T00:00:00") + seconds, lon, lat, strict=True):
-        kernel = 1 - (0.4 + y / 300) * np.linspace(1, 0, 5) ** 2
+        kernel = 1 - (0.4 + y / 300) * np.linspace(1, 0, 3) ** 2
         lines.append(",".join([str(time), *(f"{each:.3f}" for each in (x, y, *kernel))]))
     path.write_text("\n".join(lines) + "\n")
 

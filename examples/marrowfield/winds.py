@@ -1,7 +1,8 @@
 """Writes a made-up global ensemble on hybrid levels, as CF NetCDF: winds.py FOLDER
 
 Each hemisphere has meandering westerlies, and the tropics have trade winds and convection. Three mountain
-ranges lift the levels. The boundary layer is deep by day and shallow by night. Members differ in their waves' phases.
+ranges lift the levels. The boundary layer is deep by day and shallow by night, and it rains where air rises.
+Members differ in their waves' phases.
 """
 
 import sys
@@ -52,6 +53,9 @@ def weather(member):
         "ps": (ps[:, 0], "Pa"),
         "blh": ((400 + 1500 * sun)[:, 0], "m"),
         "cape": ((1500 * tropics * sun)[:, 0], "J kg-1"),
+        "ustar": (0.1 + 0.04 * np.hypot(u, v)[:, -1], "m s-1"),
+        "hfss": ((300 * sun - 20)[:, 0], "W m-2"),
+        "tp": (0.05 * np.maximum(-w[:, 5], 0), "m"),
     }
 
 
@@ -71,6 +75,8 @@ def write(path, member):
         add("b", ["lev"], B, "1")
         for name, (values, units) in weather(member).items():
             add(name, [axis for axis in AXES if axis != "lev" or values.ndim == 4], values, units)
+        file["hfss"].standard_name = "surface_upward_sensible_heat_flux"
+        file["tp"].standard_name = "lwe_thickness_of_precipitation_amount"
 
 
 if __name__ == "__main__":
