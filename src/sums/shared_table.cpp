@@ -3,10 +3,13 @@
 #include <numeric>
 #include <utility>
 
+#include "sums/parts.hpp"
+
 namespace tidewright::sums {
 
 void SharedTable::add(std::span<const Entry> entries) {
-  const auto part_of = [](const Entry& entry) { return entry.cell * 0x9e3779b97f4a7c15 >> 58; };
+  // By another hash than a Table's own, or each part's cells would crowd into a few of its slots.
+  const auto part_of = [](const Entry& entry) { return sums::part_of(entry.cell, 64); };
   std::array<std::size_t, 65> firsts{};
   for (const Entry& entry : entries) ++firsts[part_of(entry)];
   std::partial_sum(firsts.begin(), firsts.end(), firsts.begin());
