@@ -216,7 +216,7 @@ def write_job(
 @contextlib.contextmanager
 def times_flux(times: Any) -> Iterator[list[str]]:
     """The option that multiplies a footprint by a release's `flux`, a dict of those by name, or a file of them."""
-    if times is None or isinstance(times, str | os.PathLike):
+    if times is None or isinstance(times, str | os.PathLike) and Path(times).suffix == ".toml":
         yield [] if times is None else [f"--times-flux={os.path.expanduser(times)}"]
         return
     are_named = isinstance(times, Mapping) and not is_flux_map("release.flux", times) and "files" not in times
@@ -277,6 +277,10 @@ def _with_keywords(message: str, arguments: Mapping[str, str]) -> str:
 
     def line(found: re.Match[str]) -> str:
         section, name = found[1] or found[2], found[3]
+        if not section and re.match(
+            r"(release|grid|sample)\.\w|--times-flux|\S*/times: ", message
+        ):  # it is a key of that table
+            return found[0]
         keys = [f"{section}.{name}"] if section else [key for key in arguments if key.partition(".")[2] == name]
         return spelt(keys[0], found[4], found[0]) if keys else found[0]
 

@@ -116,8 +116,9 @@ def _title(grid: xr.Dataset) -> str:
     first, last = (f"{t:g}" if times.dtype.kind == "f" else str(t)[:16].replace("T", " ") for t in times)
     units = grid["z"].attrs.get("units", "1")
     depth = f", {layers[0]:g} to {layers[1]:g}" + ("" if units == "1" else f" {units}")
+    is_aloft = layers[0] != layers[1] and not {"deposition", "deposition_mean"} & set(grid.data_vars)
     unfinished = "" if grid.attrs.get("tidewright_complete", 1) else ", unfinished"
-    return f"{grid.attrs.get('title', '')}{unfinished}: {first} to {last}{depth if layers[0] != layers[1] else ''}"
+    return f"{grid.attrs.get('title', '')}{unfinished}: {first} to {last}{depth if is_aloft else ''}"
 
 
 def _label(grid: xr.Dataset, axis: str) -> str:
@@ -125,7 +126,9 @@ def _label(grid: xr.Dataset, axis: str) -> str:
     if axis != "z":
         return str(name if (name := described.get("standard_name")) in ("longitude", "latitude") else axis)
     units = described.get("units", "1")
-    return str(described.get("long_name", "z")) + ("" if units == "1" else f" ({units})")
+    name = described.get("long_name", "z")
+    name = "pressure" if name == "vertical position" and units in ("Pa", "hPa") else name
+    return str(name) + ("" if units == "1" else f" ({units})")
 
 
 def _losses(grid: xr.Dataset) -> str:

@@ -85,7 +85,10 @@ CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) 
                   "Add the share of members over this limit, in the grid's units")
       ->needs(grid);
   command.add_option("--molar-mass", request.molar_mass, "In g/mol, for a mixing ratio in ppm")
-      ->check(CLI::PositiveNumber)
+      ->check([](const std::string& text) {
+        const double grams = std::strtod(text.c_str(), nullptr);
+        return grams > 0 && grams < 1e9 ? "" : "give the g/mol as a number above 0, such as 44.01";
+      })
       ->needs(grid);
   command
       .add_option_function<std::string>(

@@ -60,6 +60,9 @@ template <class Use>
 std::invoke_result_t<Use, Fluxes&> with_fluxes(const job::Job& job, const job::Grid& grid,
                                                const GridRequest& request, Use use) {
   const std::string file = request.flux_file.string();
+  if (job::flux::is_named_as_a_map(file))
+    return bad_input(fmt::format(
+        R"(--times-flux: say what to read, in a table of keys: files = ["{}"], variable = "co2")", file));
   const Result<std::string> text = job::read_text(file);
   TW_TRY(text);
   try {

@@ -55,7 +55,7 @@ Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scal
   if (grid.edges[2].empty())
     return bad_input(
         fmt::format("--as: the air in the cells of \"{}\" cannot be weighed, since they have no layers; give "
-                    "the grid a z",
+                    "the grid a z, or for whole columns use a [[sample]]",
                     grid.name));
   if (job.field.vertical.heights && !job.field.vertical.has_air() && pascals == 0)
     return bad_input(fmt::format("--as: the air in the cells of \"{}\" cannot be weighed; {}", grid.name,

@@ -87,12 +87,13 @@ Result<job::Digest> write_sparse(const job::Job& job, std::uint32_t grid, const 
   };
   // The bins of a leg that are stored in one slice are asked for together.
   const sums::SliceIndex slices(job);
+  const bool has_legs = !request.is_of_records && job.plan.leg_steps > 0;  // a single machine plans none
   const auto leg_of = [&](std::uint32_t bin) { return job.leg_of(bin * shape.every); };
   for (std::uint32_t first = 0, end = 0, bins = cells.bins(grid); first < bins; first = end) {
     std::map<std::uint32_t, std::vector<std::uint32_t>> by_slice;
     do {
       by_slice[slices.of({grid, 0, end})].push_back(end);
-    } while (++end < bins && !request.is_of_records && leg_of(end) == leg_of(first));
+    } while (++end < bins && has_legs && leg_of(end) == leg_of(first));
     for (const auto& [slice, together] : by_slice) {
       for (std::uint32_t member = 0; member < job.field.members; ++member) {
         if (request.only_member.value_or(member) != member) continue;

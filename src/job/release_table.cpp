@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "job/flux/map.hpp"
 #include "job/headings.hpp"
 #include "job/table.hpp"
 #include "job/written_dates.hpp"
@@ -124,6 +125,10 @@ void for_each_row(const Section& section, const std::filesystem::path& folder, c
                   const std::function<void(const Section&)>& take) try {
   section.allow_only({"file", "height", "period", "mass", "rate", "count", "diameter"});
   const std::filesystem::path path = folder / section.text("file", "\"receptors.csv\"");
+  if (flux::is_named_as_a_map(path))
+    section.refuse(
+        "file", fmt::format(R"({} is no table; give a map as flux = {{ files = ["{}"], variable = "co2" }})",
+                            path.string(), section.text("file", "")));
   Rows rows(path, job);
   std::size_t count = 0;
   for (; rows.next(); ++count) {

@@ -368,3 +368,12 @@ def test_seeds_may_give_heights(tmp_path: Path, cluster: Cluster) -> None:
     (path := tmp_path / "job.toml").write_text(tomli_w.dumps(job))
     assert cluster("read", cluster.trace(path)).stdout == Reference(path).csv
     assert tw.reference(path).z.equals(result.z)
+
+
+def test_advice_names_the_keys_of_the_release() -> None:
+    inventory().to_netcdf("flux.nc")
+    with pytest.raises(tw.BadInput, match=r'give a map as flux = { files = \["'):
+        trace(releases=[{"file": "flux.nc"}])
+    lone = inventory().drop_vars("time_bnds").isel(time=[0]).assign_coords(time=[START])
+    with pytest.raises(tw.BadInput, match='as in start = 2020-01-01, every = "month"'):  # and not tw.trace's start=
+        trace(lone)

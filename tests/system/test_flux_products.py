@@ -143,6 +143,9 @@ def test_a_cluster_that_loses_a_node_gives_the_bits_of_reference(start_cluster: 
 
     cells = pd.read_parquet(job.export_grid("cells.parquet", "fp", "footprint"))
     assert dict(zip(cells["class"], cells["name"], strict=True)) == dict(enumerate(NAMES))
+    Path("job.toml").write_text(tomli_w.dumps(JOB | {"tuning": {}}))
+    tidewright("reference", "job.toml", "--grid=fp", "--as=footprint", "-o", "theirs.parquet")
+    assert set(pd.read_parquet("theirs.parquet").itertuples(index=False)) == set(cells.itertuples(index=False))
 
 
 def test_only_classes_that_are_the_releases_get_their_names() -> None:
@@ -190,6 +193,7 @@ def with_a_mark() -> xr.Dataset:
         (lambda: {"files": ["absent.nc"], "variable": "co2"}, {}, "absent.nc"),
         (lambda: {"a": 1}, {}, "give a Dataset"),
         (dict, {}, "give a Dataset"),
+        (lambda: "air.nc", {}, "give a Dataset"),
         (
             lambda: {n: {"files": even("mol m-2 s-1"), "molar_mass": m} for n, m in (("a", 16), ("b", 44))},
             {},

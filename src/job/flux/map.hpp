@@ -10,6 +10,11 @@
 
 namespace tidewright::job::flux {
 
+// For a message, where a map was given in place of a text.
+inline bool is_named_as_a_map(const std::filesystem::path& path) {
+  return path.extension() == ".nc" || path.extension() == ".nc4" || path.extension() == ".zarr";
+}
+
 // Its functions throw a Mistake.
 class Map {
  public:
