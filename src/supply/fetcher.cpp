@@ -24,15 +24,12 @@ constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms
 // A file may be crashing each node that opens it. This lets the dying tell the coordinator, or its successor.
 constexpr platform::Duration held_for = 3s, between_holds = 30s;
 
-constexpr std::size_t referring_nodes_min = 8;
-
 constexpr NodeId here = no_node;
 
 }  // namespace
 
 Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
     : platform_(platform),
-      has_disk_cache_(settings.has_disk_cache),
       assembler_(platform, settings.threads, *this),
       server_(platform, settings, *this),
       relay_(platform,
@@ -200,8 +197,7 @@ Fetcher::Job* Fetcher::job_of(const Fetch& fetch) {
 NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
   if (need.attempt >= attempt_here) return here;
   const Spans& spans = spans_of(job);
-  NodeId reader = need.is_referred ? job.readers.stand_in(need.part.slab, *view_, spans)
-                                   : job.readers.of(need.part.slab, *view_, spans);
+  NodeId reader = job.readers.of(need.part.slab, *view_, spans);
   if (need.attempt > 0) reader = job.readers.of(need.part.slab, *view_, spans, reader);
   return reader == self_ ? here : reader;
 }
@@ -213,7 +209,7 @@ bool Fetcher::is_punctual(const Job& job, NodeId node) const {
 // no_node if there is none left to ask. A node that is slow is worth waiting for only if the store is slow
 // too.
 NodeId Fetcher::former_reader_of(Job& job, const Need& need, NodeId reader) {
-  if (need.attempt > 0 || need.is_referred) return no_node;
+  if (need.attempt > 0) return no_node;
   const auto counts = [&](NodeId node) {
     return node != (reader == here ? self_ : reader) &&
            (is_punctual(job, node) ||
@@ -233,9 +229,6 @@ void Fetcher::queue(Need need) {
     batch.reader = former == self_ ? here : former;
     batch.is_to_former = true;
   }
-  // Other jobs look for a slab at its owner.
-  batch.may_be_referred = need.attempt == 0 && !need.is_referred && !batch.is_to_former && !job.shares_wind &&
-                          !has_disk_cache_ && view_->members.size() >= referring_nodes_min;
   const bool can_wait = batch.urgency >= urgency_of_later_windows && batch.reader != here;
   (can_wait ? gathered_ : unsent_)[batch].push_back(std::move(need));
   if (!can_wait)
@@ -279,7 +272,6 @@ void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
           oldest.contains(batch.member) ? oldest.at(batch.member) : batch.snapshot,
           batch.urgency};
   ask.reads_nothing = batch.is_to_former;
-  ask.may_be_referred = batch.may_be_referred;
   for (const Need& need : needs)
     ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
   requests_.emplace(
@@ -301,7 +293,6 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
   if (relay_.take(from, message, frame.last(reader.left()))) return;
   if (Ask* ask = std::get_if<Ask>(&message)) return server_.on_ask(from, std::move(*ask));
   if (const Probe* probe = std::get_if<Probe>(&message)) return server_.on_probe(from, *probe);
-  if (const Referral* referral = std::get_if<Referral>(&message)) return on_referral(*referral);
   if (const Watch* watch = std::get_if<Watch>(&message)) return on_watch(from, *watch);
   if (const Progress* progress = std::get_if<Progress>(&message)) return server_.on_progress(from, *progress);
 
@@ -364,14 +355,6 @@ void Fetcher::on_placed(Assembly& assembly) {
   for (const auto& waiter : fetch.waiters) waiter->wake({});
   job->fetches.erase(fetch.run.first());
   if (job->trouble && fetch.error) review(*job);
-}
-
-void Fetcher::on_referral(const Referral& referral) {
-  for (const Ticket ticket : referral.parts)
-    if (std::optional<Need> need = take(ticket, std::nullopt)) {
-      need->is_referred = true;
-      queue(std::move(*need));
-    }
 }
 
 void Fetcher::on_refusal(const Refusal& refusal) {

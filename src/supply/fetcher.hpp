@@ -55,7 +55,6 @@ class Fetcher final : private SlabServer::Asker,
     std::uint8_t repeats = 0;        // within that attempt
     NodeId lost_reader = no_node;    // the last that went while it was being asked for this
     std::uint8_t formers_asked = 0;  // before the first attempt
-    bool is_referred = false;        // so the first attempt is at its stand-in
   };
   struct Request {
     JobId job;
@@ -91,7 +90,6 @@ class Fetcher final : private SlabServer::Asker,
     std::uint32_t member, snapshot;
     NodeId reader;
     bool is_to_former;
-    bool may_be_referred = false;
     auto operator<=>(const Batch&) const = default;
   };
   using Batches = std::map<Batch, std::vector<Need>>;
@@ -101,7 +99,6 @@ class Fetcher final : private SlabServer::Asker,
   void on_broken(platform::Peer peer) override;
   void on_slab(Ticket ticket, field::SharedSlab slab) override;
   void on_refusal(const Refusal& refusal) override;
-  void on_referral(const Referral& referral) override;
   void on_short_of_room() override { assembler_.make_room(); }
   void on_placed(Assembly& assembly) override;
   void on_slabs_released() override { server_.wake(); }
@@ -134,7 +131,6 @@ class Fetcher final : private SlabServer::Asker,
   void review(Job& job);
 
   platform::Platform platform_;
-  const bool has_disk_cache_;
   Assembler assembler_;
   SlabServer server_;
   RangeRelay relay_;

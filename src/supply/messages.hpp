@@ -32,11 +32,10 @@ struct Ask {
   std::uint8_t urgency = 0;  // a_step_waits, or else one more than the windows until it is needed
   std::vector<Want> wants;
   bool reads_nothing = false;  // the parts of slabs that are neither there nor being read are then refused
-  bool may_be_referred = false;
 
   field::SlabKey slab_of(const Want& want) const { return {member, snapshot, want.variable, want.slab}; }
   void serialize(auto& archive) {
-    archive(job, first, member, snapshot, oldest, urgency, wants, reads_nothing, may_be_referred);
+    archive(job, first, member, snapshot, oldest, urgency, wants, reads_nothing);
   }
 };
 
@@ -68,13 +67,6 @@ struct Refusal {
   std::optional<Error> error;  // nothing if the source is not to blame
 
   void serialize(auto& archive) { archive(request, error); }
-};
-
-// The slabs of these parts are read by their stand-ins: see Referrer.
-struct Referral {
-  std::vector<Ticket> parts;
-
-  void serialize(auto& archive) { archive(parts); }
 };
 
 // A reader is holding others back for this asker. It wants a Progress once the asker's oldest is another.
@@ -126,8 +118,8 @@ struct RangesHeld {
   void serialize(auto& archive) { archive(ranges); }
 };
 
-using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress, RangeAsk, RangeAnswer,
-                             RangesHeld, Referral>;
+using Message =
+    std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress, RangeAsk, RangeAnswer, RangesHeld>;
 
 constexpr std::size_t wants_per_ask_max = 4096;
 

@@ -81,18 +81,6 @@ bool Readers::share_tile(field::SlabKey a, field::SlabKey b) const {
          });
 }
 
-std::optional<job::TileKey> Readers::tile_of(const field::Slabs& slabs) const {
-  const std::optional<field::Index> cell = cell_in_tile(slabs);
-  return cell ? std::optional(placement::tile_of(grid_, *cell)) : std::nullopt;
-}
-
-NodeId Readers::stand_in(field::SlabKey slab, const membership::View& view, const Spans& spans) const {
-  const std::uint64_t hash =
-      mix(mix(slab.member, slab.snapshot), tile_of(field::Slabs(field_, slab)).value_or(0));
-  return placement::node_in_turn(hash >> 32, hash, owners_of(slab.member, view, spans),
-                                 [&](NodeId node) { return view.present(node); });
-}
-
 // Members that are stored together may be of several pools, so those are read by any nodes.
 const job::Ownership& Readers::first_owners(std::uint32_t member, std::uint32_t together,
                                             const membership::View& view) const {

@@ -33,10 +33,6 @@ class Readers {
   // One of the member's first nodes, by the hash alone. no_node if none can serve.
   NodeId drawn_for(std::uint32_t member, std::uint64_t hash, const membership::View& view,
                    const placement::NodeFilter& can_serve) const;
-  // For a slab that its owner has referred: one of the member's nodes, by its tile and snapshot.
-  NodeId stand_in(field::SlabKey slab, const membership::View& view, const Spans& spans) const;
-  // Nothing, if it has no owner.
-  std::optional<job::TileKey> tile_of(const field::Slabs& slabs) const;
   // Whether both lie in one tile, and so have the same reader in every view.
   bool share_tile(field::SlabKey a, field::SlabKey b) const;
 

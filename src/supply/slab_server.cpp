@@ -71,7 +71,6 @@ SlabServer::SlabServer(platform::Platform platform, const Settings& settings, As
 
 void SlabServer::open(const std::shared_ptr<Shelf>& shelf) {
   jobs_[shelf->id] = shelf;
-  referrers_.try_emplace(shelf->id, *shelf->job);
   loader_.open(shelf);
   pacer_.open(*shelf);
   for (const auto& [name, request] : std::map(requests_))
@@ -79,7 +78,6 @@ void SlabServer::open(const std::shared_ptr<Shelf>& shelf) {
 }
 
 void SlabServer::close(JobId job) {
-  referrers_.erase(job);
   jobs_.erase(job);
   loader_.close(job);
   pacer_.close(job);
@@ -122,16 +120,9 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
 bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
   const Ask& ask = request->ask;
   if (!ask.reads_nothing && pacer_.is_early(shelf, ask)) return false;
-  Referrer& referrer = referrers_.at(ask.job);
-  Referral referral;
   for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
     const field::SlabKey key = ask.slab_of(ask.wants[want]);
     const SlabId id = shelf.identity_of(key);
-    if (ask.may_be_referred && referrer.refers({key, ask.oldest, ask.wants[want].box.points(),
-                                                request->from == here, cache_.contains(id)})) {
-      referral.parts.push_back(ask.first + want);
-      continue;
-    }
     if (!ask.reads_nothing) loader_.note_demand(ask.job, key, ask.wants[want].box);
     if (field::SharedSlab slab = cache_.use(id)) {
       make_ready(request, want, std::move(slab));
@@ -143,7 +134,6 @@ bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
       loader_.want(ask.job, key, id, request->due);
     }
   }
-  if (!referral.parts.empty()) refer(request, std::move(referral));
   return true;
 }
 
@@ -210,16 +200,6 @@ void SlabServer::finish(const SharedRequest& request) {
   request->is_partly_refused && !request->ended ? refuse(request, std::nullopt) : end(request);
 }
 
-void SlabServer::refer(const SharedRequest& request, Referral referral) {
-  request->unsent -= referral.parts.size();
-  if (request->from == here)
-    own_referrals_.push_back(std::move(referral));
-  else
-    platform_.network.send(request->from, Channel::wind, wire::encode(Message{std::move(referral)}));
-  if (request->unsent == 0) end(request);
-  wake();
-}
-
 void SlabServer::end(const SharedRequest& request) {
   if (std::exchange(request->ended, true)) return;
   request->ready.clear();
@@ -236,7 +216,6 @@ void SlabServer::wake() {
 void SlabServer::work() {
   if (std::exchange(cursors_moved_, false)) admit_early();
   awake_ = false;
-  for (const Referral& referral : std::exchange(own_referrals_, {})) asker_.on_referral(referral);
   for (const Refusal& refusal : std::exchange(own_refusals_, {})) asker_.on_refusal(refusal);
   if (const auto own = outboxes_.find(here); own != outboxes_.end()) answer_here(own->second);
   std::erase_if(outboxes_, [](const auto& entry) {

@@ -7,7 +7,6 @@
 
 #include "supply/copier.hpp"
 #include "supply/pacer.hpp"
-#include "supply/referrer.hpp"
 #include "supply/slab_loader.hpp"
 
 namespace tidewright::supply {
@@ -22,7 +21,6 @@ class SlabServer {
     virtual ~Asker() = default;
     virtual void on_slab(Ticket ticket, field::SharedSlab slab) = 0;
     virtual void on_refusal(const Refusal& refusal) = 0;
-    virtual void on_referral(const Referral& referral) = 0;
     // Slabs that should make way are in use. This may come from inside any call.
     virtual void on_short_of_room() = 0;
   };
@@ -67,7 +65,6 @@ class SlabServer {
   void make_ready(const SharedRequest& request, std::uint32_t want, field::SharedSlab slab);
   void refuse(const SharedRequest& request, std::optional<Error> error);
   void finish(const SharedRequest& request);
-  void refer(const SharedRequest& request, Referral referral);
   void end(const SharedRequest& request);
   void work();
   void answer_here(Outbox& outbox);
@@ -83,7 +80,6 @@ class SlabServer {
   SlabLoader loader_;
   Copier copier_;
   std::map<JobId, std::shared_ptr<Shelf>> jobs_;
-  std::map<JobId, Referrer> referrers_;
   std::map<std::pair<platform::Peer, Ticket>, SharedRequest> requests_;
   std::size_t wants_held_ = 0;
   // Requests that the pacer holds back, by job, member, and snapshot in the order traced.
@@ -94,7 +90,6 @@ class SlabServer {
   std::map<platform::Peer, Outbox> outboxes_;
   platform::Peer served_last_ = 0;
   std::vector<Refusal> own_refusals_;
-  std::vector<Referral> own_referrals_;
   std::unique_ptr<platform::Alarm> alarm_, ticker_;
   bool awake_ = false;
 };

@@ -70,50 +70,6 @@ TEST_P(PlainFiles, ReadersInTurnReadEachRowOnce) {
   expect_each_row_once();
 }
 
-// All nodes step one crowd, in the middle tile.
-class HotTile : public PlainFiles {
- protected:
-  void begin_counting() {
-    begin(8, 8);
-    for (const auto& node : nodes_) node->jobs.erase(job_id);  // jobs that share their wind refer nothing
-    is_lost_ = [this](NodeId from, NodeId to, std::size_t bytes) {
-      sent_[from] += bytes;
-      return from == silent_ || to == silent_;
-    };
-  }
-  void fetch_crowd(std::uint32_t n) {
-    for (NodeId node = 0; node < 8; ++node)
-      for (field::BrickIndex brick = 2 * 18; brick < 3 * 18 && node != silent_; ++brick)
-        fetch(node, {0, in_order(n), brick}, seamed);
-  }
-
-  std::array<std::size_t, 8> sent_{};
-  NodeId silent_ = no_node;
-};
-
-TEST_P(HotTile, IsSentByManyNodesAndStillReadOnce) {
-  begin_counting();
-  for (std::uint32_t n = 0; n < WindFiles::snapshots; ++n) {
-    fetch_crowd(n);
-    EXPECT_EQ(rows_read(), n == 0 ? 14 : 7);  // the owner has begun on the first
-  }
-  EXPECT_LT(std::ranges::max(sent_), 0.35 * static_cast<double>(bytes_delivered_));
-  for (std::uint32_t n = 0; n < WindFiles::snapshots; ++n)  // stragglers, in the row beside
-    fetch(n % 8, {0, in_order(n), in_the_middle + 18}, seamed);
-  EXPECT_EQ(rows_read(), 4 * WindFiles::snapshots);
-}
-
-TEST_P(HotTile, ComesThoughAStandInIsSilentAndMessagesAreLost) {
-  begin_counting();
-  for (std::uint32_t n = 0; n < WindFiles::snapshots; ++n) {
-    if (n == 4) silent_ = static_cast<NodeId>(std::ranges::min_element(sent_) - sent_.begin());
-    if (n == 10) is_lost_ = [this](NodeId, NodeId, std::size_t) { return random_() % 4 == 0; };
-    fetch_crowd(n);
-    settle();
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(BothWays, HotTile, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(BothWays, PlainFiles, testing::Bool());
 
 }  // namespace
