@@ -20,6 +20,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [What a byte of wind costs, and slabs that follow the bricks](a-byte-of-wind.md)
 - [Wind in vectors, and bricks that are woven when a step needs them](woven-bricks.md)
 - [Deputies for a crowd's wind: built, and not merged](deputies.md)
+- [Wind earns its room, crowds get short bricks, and stand-ins lost](wind-earns-its-room.md)
 - [Thirty nodes to a core](thirty-nodes-to-a-core.md), and [a thousand local nodes again](a-thousand-local-nodes.md)
 - [Shards take turns at telling that they have grown](inventories-in-turns.md)
 - [The scale model, after network threads](the-simulator-after-network-threads.md)
