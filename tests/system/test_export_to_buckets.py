@@ -137,7 +137,9 @@ def test_a_store_opens_only_while_it_is_whole(cluster: Cluster, job: str, lab: L
 def test_a_late_writer_changes_no_later_export(start_cluster: Any, lab: Lab, tmp_path: Path) -> None:
     cluster = start_cluster(3, env=lab.env)
     job = cluster.trace(write_job(tmp_path, **LARGE))
-    lab.intercept = gate = Gate(lambda request: request.command == "PUT" and request.key.endswith("x/0.0"))
+    lab.intercept = gate = Gate(
+        lambda request: request.command == "PUT" and request.key.endswith("x/0.0"), only_first=True
+    )
     cluster("export", job, "-o", "s3://lab/a.zarr", "--parallel", env=lab.env)  # another node takes over
     cluster("export", job, "-o", tmp_path / "first.zarr")
     assert tw.open_dataset(lab.save("a.zarr", tmp_path)).equals(tw.open_dataset(tmp_path / "first.zarr"))
@@ -151,7 +153,9 @@ def test_a_late_writer_changes_no_later_export(start_cluster: Any, lab: Lab, tmp
 
 
 def test_of_two_exports_at_once_the_first_gives_way(cluster: Cluster, job: str, lab: Lab) -> None:
-    lab.intercept = gate = Gate(lambda request: request.command == "PUT" and request.key.endswith("x/0.0"))
+    lab.intercept = gate = Gate(
+        lambda request: request.command == "PUT" and request.key.endswith("x/0.0"), only_first=True
+    )
     with running(cluster, "export", job, "-o", "s3://lab/a.zarr", "--ids=0:9", env=lab.env) as first:
         gate.await_request()
         until(lambda: len(lab.objects) == 7, "the first has written its other chunks")

@@ -94,14 +94,14 @@ def serving() -> Iterator[Lab]:
 
 
 class Gate:
-    """Holds up the first request that `is_it`, as an intercept, until it is opened."""
+    """Holds up each request that `is_it`, or only the first, as an intercept, until it is opened."""
 
-    def __init__(self, is_it: Callable[[Any], object]) -> None:
-        self._is_it, self._first = is_it, threading.Lock()
+    def __init__(self, is_it: Callable[[Any], object], only_first: bool = False) -> None:
+        self._is_it, self._only_first, self._first = is_it, only_first, threading.Lock()
         self._reached, self._opened = threading.Event(), threading.Event()
 
     def __call__(self, request: Any) -> bool:
-        if self._is_it(request) and self._first.acquire(blocking=False):
+        if self._is_it(request) and (not self._only_first or self._first.acquire(blocking=False)):
             self._reached.set()
             self._opened.wait(120)
         return False
