@@ -1,4 +1,5 @@
 #include "exchange/exchange.hpp"
+#include "job/knob.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -32,7 +33,7 @@ constexpr int usual_memory = 24;  // the usual backlog is averaged over this
 constexpr int quiet_memory = 16;
 
 // A node with more links fills each more slowly, and must wait longer for a batch worth sending.
-Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us * nodes, 1ms, 15ms); }
+Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us * nodes, 1ms, 1ms * (int)knob("delay", 15)); }
 
 }  // namespace
 
@@ -358,6 +359,13 @@ std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) c
     if (mark.tag == tag && at >= fresh && (!oldest || mark.window < *oldest) && view_->alive(from))
       oldest = mark.window;
   return oldest;
+}
+
+std::optional<double> Exchange::mean_window_nearby(std::uint32_t tag) const {
+  double sum = 0, count = 0;
+  for (const auto& [at, mark, from] : marks_)
+    if (mark.tag == tag && view_->alive(from)) sum += mark.mean_window, ++count;
+  return count > 0 ? std::optional(sum / count) : std::nullopt;
 }
 
 std::vector<NodeId> Exchange::laggards(std::uint32_t tag) const {

@@ -28,6 +28,7 @@ struct Load {
   struct Mark {
     std::uint32_t tag = 0;  // 0: unused
     std::uint32_t window = 0;
+    std::uint32_t mean_window = 0;
   };
 
   std::uint32_t backlog_us = 0;        // of work that could be stepped now, for each thread

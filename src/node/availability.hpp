@@ -25,7 +25,7 @@ class Availability {
   }
   // Of any task that did not wait.
   void note_task(platform::Duration processor_time, platform::Duration took) {
-    const double weight_s = efficiency_memory_s * threads_;
+    const double weight_s = std::min(efficiency_memory_s, 0.05 + measured_s_ / threads_) * threads_;
     efficiency_ = (weight_s * efficiency_ + platform::seconds(std::min(processor_time, took))) /
                   (weight_s + platform::seconds(took));
     measured_s_ += platform::seconds(took);
@@ -33,9 +33,10 @@ class Availability {
   // The part of its tasks' time in which they lately had a processor; 0 if it has had too few.
   float efficiency(platform::Instant now) const {
     const bool is_known =
-        measured_s_ > 4 * efficiency_memory_s * threads_ && now - noted_at_ < efficiency_life;
+        measured_s_ > efficiency_memory_s / 2 * threads_ && now - noted_at_ < efficiency_life;
     return is_known ? static_cast<float>(efficiency_) : 0;
   }
+  void forget() { measured_s_ = 0; efficiency_ = 0.8; }
   double value() const { return std::min(value_, 1.0); }
 
  private:

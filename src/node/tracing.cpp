@@ -1,4 +1,5 @@
 #include "node/tracing.hpp"
+#include "job/knob.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -46,6 +47,7 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
 }
 
 void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  if (view_ && !view_->present(self) && view->present(self)) availability_.forget();
   view_ = std::move(view);
   self_ = self;
   double threads_here = 0;
@@ -76,6 +78,7 @@ void Tracing::set_partners() {
 
 void Tracing::start(JobId id, job::SharedJob job) {
   if (runs_.contains(id)) return;
+  set_knobs(job->name);
   Run run{.id = id,
           .particles = job->trajectories_at_once(),
           .frames_before = platform_.network.frames_sent(),
@@ -238,7 +241,7 @@ void Tracing::announce_load() {
     const traversal::Scheduler& scheduler = run.traversal->scheduler();
     backlog_ns += scheduler.backlog_ns();
     for (const auto& [member, window] : scheduler.rear_windows())
-      if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window};
+      if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window, scheduler.mean_window(member)};
   }
   load.backlog_us = sum(&Traversal::waiting_bytes) > waiting_room() / 3 * 2
                         ? exchange::Load::full
@@ -266,6 +269,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task(std::span<const JobId> jobs_
   bool holding_back = false;
   for (Run* run : order) {
     const AtWork at_work(run->id);
+    const_cast<traversal::Scheduler&>(run->traversal->scheduler()).set_availability(std::clamp(availability_.value(), 0.1, 1.0));
     run->traversal->prepare(memory_for(*run));
     if (run->traversal->advance_roll()) tell_();
     holding_back |= run->traversal->is_holding_back();

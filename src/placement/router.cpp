@@ -1,4 +1,5 @@
 #include "placement/router.hpp"
+#include "job/knob.hpp"
 
 #include <cmath>
 
@@ -109,7 +110,7 @@ NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
   const std::size_t first = std::min(place - std::min(place, count / 2), nodes.size() - count);
   const std::size_t drawn = random_() % count;
   for (std::size_t turn = 0; turn < count; ++turn)
-    if (const NodeId node = nodes[first + (drawn + turn) % count]; view_->alive(node)) return node;
+    if (const NodeId node = nodes[first + (drawn + turn) % count]; view_->present(node)) return node;
   return self_;
 }
 
@@ -123,7 +124,7 @@ bool Router::is_unforeseen_crowd(const Batch& batch) const {
 
 std::span<const Router::Part> Router::deal(const Batch& batch, bool is_displaced) {
   parts_.clear();
-  if (is_displaced && is_unforeseen_crowd(batch)) return parts_ = {{self_, batch.particles}};
+  if (is_displaced && (view_->present(self_) || !knob("flee", 0)) && is_unforeseen_crowd(batch)) return parts_ = {{self_, batch.particles}};
   const std::size_t lots = std::max<std::size_t>(batch.particles / dealt_min, 1);
   // Rounding from a random offset gives each owner its share on average, however small the batch.
   double end = std::uniform_real_distribution()(random_);
@@ -133,7 +134,7 @@ std::span<const Router::Part> Router::deal(const Batch& batch, bool is_displaced
     const std::size_t until = std::min(static_cast<std::size_t>(end), lots) * batch.particles / lots;
     if (until <= dealt) continue;
     const std::size_t particles = until - std::exchange(dealt, until);
-    const NodeId taker = view_->alive(node) ? node : stand_in_for(node, batch.member);
+    const NodeId taker = view_->present(node) || (view_->alive(node) && !knob("flee", 0)) ? node : stand_in_for(node, batch.member);
     if (taker == self_ || std::isinf(backlog_of(taker).now_us)) continue;
     parts_.push_back({taker, particles});
     kept -= particles;
@@ -163,6 +164,10 @@ NodeId Router::draw(std::span<const Share> owners) {
 
 NodeId Router::choose(const Batch& batch, const Here& here) {
   const std::span<const Share> owners = owners_of(batch);
+  if (!owners.empty() && !view_->present(self_) && knob("flee", 0)) {
+    const NodeId owner = draw(owners);
+    return view_->present(owner) ? owner : stand_in_for(owner, batch.member);
+  }
   if (owners.empty() || std::ranges::count(owners, self_, &Share::node) > 0) return self_;
 
   Stream& stream = count(batch);
@@ -173,15 +178,17 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
   const bool may_load = stream.kept || here.has_room;
   const bool is_fetched = job_.plan.grid.has_owners();
   const double work_us = std::max(stream.work_us, stream.work_before_us);
-  if (may_load && work_us * (is_fetched ? inflow_windows * fetch_share_max : load_share_max) >= load_us_)
+  const bool is_shed = is_fetched && std::ranges::binary_search(tree_of(batch.member).shed, batch.brick);
+  const double dear = is_shed ? knob("keepshed", 1) : knob("keep", 1);
+  if (may_load && work_us / dear * (is_fetched ? inflow_windows * fetch_share_max : load_share_max) >= load_us_)
     return keep();
 
   const NodeId one = draw(owners), other = draw(owners);
   const NodeId owner = one == other || backlog_of(one).now_us <= backlog_of(other).now_us ? one : other;
   const exchange::Exchange::Backlog theirs = backlog_of(owner);
-  if (std::isinf(theirs.now_us)) return keep();
+  if (std::isinf(theirs.now_us) || (knob("flee", 0) && !view_->present(owner))) return keep();
   // The wind for so few would burden the owner and its link more than they do.
-  if (is_fetched && work_us < load_us_) return owner;
+  if (is_fetched && work_us / dear < load_us_) return owner;
   if (!exchange_.has_credit(owner)) return keep();
   if (stream.kept) return theirs.now_us > here.backlog_us + margin_if_kept * round_us() ? self_ : owner;
   const double ours_us = lasting_us({here.backlog_us, backlog_of(self_).usual_us});
@@ -192,7 +199,7 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
 bool Router::can_spare(double victims_us, double thiefs_us, unsigned threads) const {
   const double least_us =
       std::max(theft_loads_min * load_us_ / threads, platform::seconds(exchange_.batch_delay()) * 1e6 / 4);
-  return victims_us >= 4 * least_us && thiefs_us <= thief_share * victims_us;
+  return victims_us >= 4 * least_us && thiefs_us <= knob("thief", thief_share) * victims_us;
 }
 
 NodeId Router::find_laggard(std::uint32_t tag) {
@@ -224,7 +231,7 @@ NodeId Router::find_victim(double backlog_us, unsigned threads) {
 
 double Router::spare_us(double backlog_us, double thiefs_us, unsigned threads) const {
   const double ours_us = std::min(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
-  return can_spare(ours_us, thiefs_us, threads) ? (backlog_us - thiefs_us) * stolen_share : 0;
+  return can_spare(ours_us, thiefs_us, threads) ? (backlog_us - thiefs_us) * knob("take", stolen_share) : 0;
 }
 
 }  // namespace tidewright::placement

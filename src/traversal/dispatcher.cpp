@@ -1,4 +1,5 @@
 #include "traversal/dispatcher.hpp"
+#include "job/knob.hpp"
 
 #include <cmath>
 #include <numbers>
@@ -52,7 +53,11 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
   nodes_ = view->members.size();
   scheduler_.set_nodes(nodes_);
   unconfirmed_.set_view(view, self, displaced_);
+  const bool is_slow = !view->present(self);
   router_.set_view(std::move(view), self);
+  if (is_slow && knob("flee", 0))
+    scheduler_.queues().take_if([&](QueueKey key) { return !key.stays_home; },
+      [&](QueueKey key, Pile particles) { displaced_.adopt(key, std::move(particles)); });
 }
 
 void Dispatcher::hear(const job::Pulse& pulse) {
@@ -249,10 +254,10 @@ void Dispatcher::steal() {
   if (now < next_theft_ || !displaced_.empty()) return;
   next_theft_ = now + exchange_.batch_delay();
   const double backlog_us = scheduler_.backlog_ns() / 1000 / threads_;
-  const std::uint32_t held = scheduler_.member_held_at_lead().value_or(Steal::no_member);
+  const std::uint32_t held = scheduler_.pulls() ? Steal::no_member : scheduler_.member_held_at_lead().value_or(Steal::no_member);
   NodeId victim = no_node;
   if (held == Steal::no_member) {
-    if (may_steal_) victim = router_.find_victim(backlog_us, threads_);
+    if (may_steal_ || (cut_version_ > 0 && now - displaced_at_ > std::chrono::milliseconds((int)knob("calm", 1e6)))) victim = router_.find_victim(backlog_us, threads_);
   } else if (const QueueKey at{scheduler_.queues().begin()->first.window, held};
              std::exchange(held_at_, at) != at) {
     victim = router_.find_laggard(scheduler_.tag_of(held));
@@ -270,7 +275,7 @@ double Dispatcher::spare_for_leader_ns(std::uint32_t member) {
   if (rear == scheduler_.rear_windows().end()) return 0;
   auto& [window, gifts] = gifts_[member];
   if (std::exchange(window, rear->second) != rear->second) gifts = 0;
-  return ++gifts <= gifts_per_window_max ? gift_share * scheduler_.round_ns(member) : 0;
+  return ++gifts <= knob("gifts", gifts_per_window_max) ? gift_share * scheduler_.round_ns(member) : 0;
 }
 
 void Dispatcher::take_steal(NodeId from, ByteView message) {
@@ -293,7 +298,7 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
   while (has_time && scheduler_.backlog_ns() > kept_ns && !exchange_.crowded()) {
     const auto stolen =
         scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns, (holds_it_back       ? given_fetches_min
-                                                                  : kit_.from_files() ? stolen_fetches_min
+                                                                  : kit_.from_files() ? knob("fetches", stolen_fetches_min)
                                                                                       : stolen_loads_min) *
                                                                      kit_.load_ns());
     if (!stolen) break;

@@ -1,4 +1,5 @@
 #include "traversal/scheduler.hpp"
+#include "job/knob.hpp"
 
 #include <algorithm>
 
@@ -33,8 +34,11 @@ Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::
       costs_(costs),
       shares_core_(shares_core),
       threads_(threads),
-      windows_ahead_(windows_ahead_min),
-      strayed_from_(kit.bricks.count()) {}
+      windows_ahead_(knob("ahead", windows_ahead_min)),
+      strayed_from_(kit.bricks.count()) {
+  span_ = knob("pull", 0);
+  pulls_ = kit.from_files() && span_ > 0;
+}
 
 std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   std::map<std::uint32_t, std::uint32_t> oldest;
@@ -107,6 +111,35 @@ void Scheduler::find_rear() {
   }
 }
 
+double Scheduler::urgency(QueueKey key) const {
+  if (!pulls_) return 1;
+  const auto horizon = horizons_.find(key.member);
+  if (horizon == horizons_.end()) return 1 / availability_;
+  return std::max(horizon->second - key.window, 0.0) / span_ / availability_;
+}
+
+void Scheduler::weigh_backlog(platform::Instant now) {
+  if (!pulls_ || now - weighed_at_ < exchange_.batch_delay() / 2) return;
+  weighed_at_ = now;
+  const auto each = [&](auto&& visit) {
+    for (const auto& [key, queue] : queues_) visit(key, queue.particles.bytes() / kit_.particle_bytes);
+    for (const auto& [key, particles] : being_stepped_) visit(key, particles);
+  };
+  std::map<std::uint32_t, std::pair<double, double>> sums;
+  each([&](QueueKey key, double particles) {
+    sums[key.member].first += particles * key.window;
+    sums[key.member].second += particles;
+  });
+  means_.clear();
+  horizons_.clear();
+  for (const auto& [member, sum] : sums) {
+    const double own = means_[member] = sum.first / sum.second;
+    horizons_[member] = std::min<double>(exchange_.mean_window_nearby(tag_of(member)).value_or(own) + span_, kit_.windows.count());
+  }
+  due_ns_ = 0;
+  each([&](QueueKey key, double particles) { due_ns_ += particles * costs_.of(key.member, key.brick).visit_ns * urgency(key); });
+}
+
 // Part of the memory is kept back, so that the frontier's own bricks need not evict those that came early.
 bool Scheduler::has_room() const { return 4 * live_.size() < 3 * supply_.bricks_max(); }
 
@@ -115,6 +148,7 @@ std::size_t Scheduler::live_wind_bytes() const {
 }
 
 std::uint32_t Scheduler::lead_max() const {
+  if (knob("lead", 0) > 0) return knob("lead", 0);
   if (shares_core_ && kit_.from_files()) return shared_lead_windows_max;
   if (live_wind_bytes() <= unfelt_wind_bytes) return kit_.windows.count();
   return live_wind_bytes() > heavy_wind_bytes ? heavy_lead_windows_max : lead_windows_max;
@@ -258,6 +292,7 @@ void Scheduler::survey(platform::Instant now) {
   tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max * threads_);
   advance_frontier();
   find_rear();
+  weigh_backlog(now);
   if (sweeps()) {
     sweep_.survey(queues_);
     tasks_until_survey_ = 0;
@@ -375,17 +410,21 @@ std::optional<Work::Visit> Scheduler::take_spare(double wanted_ns, double work_n
   auto longest = queues_.end();
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     if (!entry->second.admitted || entry->first.stays_home) continue;
-    if (longest == queues_.end() || work_ns(entry) > work_ns(longest)) longest = entry;
+    if (work_ns(entry) < work_ns_min) continue;
+    if (longest == queues_.end() || work_ns(entry) * urgency(entry->first) > work_ns(longest) * urgency(longest->first)) longest = entry;
   }
   if (longest == queues_.end() || work_ns(longest) < work_ns_min) return std::nullopt;
   const QueueKey key = longest->first;
-  const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
+  if (urgency(key) == 0) return std::nullopt;
+  const double visit_ns = costs_.of(key.member, key.brick).visit_ns * urgency(key);
   // Rounded down, or idle nodes would pass a last particle among them for ever.
-  const auto wanted = static_cast<std::size_t>(wanted_ns / visit_ns);
+  std::size_t wanted = static_cast<std::size_t>(wanted_ns / visit_ns);
+  if (pulls_ && wanted_ns / urgency(key) < work_ns_min) return std::nullopt;
+  if (pulls_ && wanted_ns > 0.7 * work_ns(longest) * urgency(key)) wanted *= 2;
   if (wanted == 0) return std::nullopt;
   Pile taken = queues_.take(longest, wanted * kit_.particle_bytes);
   const std::size_t particles = taken.bytes() / kit_.particle_bytes;
-  backlog_ns_ -= static_cast<double>(particles) * visit_ns;
+  (pulls_ ? due_ns_ : backlog_ns_) -= static_cast<double>(particles) * visit_ns;
   return Work::Visit{key, std::move(taken)};
 }
 

@@ -45,9 +45,12 @@ class Scheduler {
   void finish(Work& work, platform::Duration took);
 
   // Of what there is room to step, whether or not its bricks have come.
-  double backlog_ns() const { return backlog_ns_; }
+  double backlog_ns() const { return pulls_ ? due_ns_ : backlog_ns_; }
   double left_ns() const { return left_ns_; }  // to take those particles to the end of the run
-  void add_backlog(double ns) { backlog_ns_ += ns; }
+  void add_backlog(double ns) { backlog_ns_ += pulls_ ? 0 : ns; }
+  bool pulls() const { return pulls_; }
+  void set_availability(double a) { availability_ = a; }
+  std::uint32_t mean_window(std::uint32_t member) const { return means_.contains(member) ? std::lround(means_.at(member)) : 0; }
   // A brick that it could do without.
   bool may_load_more() const { return may_load_twice() || has_room(); }
   // The bricks that this node makes take time from other nodes.
@@ -86,6 +89,8 @@ class Scheduler {
   bool needs_survey(platform::Instant now);
   void advance_frontier();
   void find_rear();
+  void weigh_backlog(platform::Instant now);
+  double urgency(QueueKey key) const;
   bool has_room() const;
   std::uint32_t lead_max() const;
   std::size_t live_wind_bytes() const;  // from files
@@ -130,6 +135,11 @@ class Scheduler {
   std::vector<bool> strayed_from_;      // by brick: steps there reach too far to linger in its halo
   double backlog_ns_ = 0, left_ns_ = 0;
   bool holding_back_ = false;
+  bool pulls_ = false;
+  double due_ns_ = 0, availability_ = 1;
+  platform::Instant weighed_at_{};
+  std::map<std::uint32_t, double> means_, horizons_;
+  double span_ = 1;
   job::Use wait_ = job::Use::waiting_for_particles;
 };
 

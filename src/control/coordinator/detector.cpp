@@ -1,4 +1,5 @@
 #include "control/coordinator/detector.hpp"
+#include "job/knob.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -168,6 +169,15 @@ Duration Detector::hold(const Node& node, const Climate& climate) {
 std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const Pace& pace) {
   const Climate climate = survey(self, now, pace);
   std::vector<Verdict> verdicts;
+  std::vector<std::pair<float, NodeId>> measured;
+  for (NodeId id = 0; id < nodes_.size(); ++id)
+    if (nodes_[id].standing == Standing::present && nodes_[id].efficiency > 0 && now - nodes_[id].starved_until > 500ms) measured.emplace_back(nodes_[id].efficiency, id);
+  std::ranges::sort(measured);
+  std::size_t slows = climate.slow;
+  for (const auto& [efficiency, id] : measured)
+    if (efficiency < knob("starved", 0) * measured[measured.size() / 2].first && ++slows <= climate.alive / knob("most", 8))
+      nodes_[id].starved_until = now + 1s * (int)knob("hold", 20);
+  if (!knob("starved", 0)) for (Node& node : nodes_) node.starved_until = {};
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
     const bool was_absent = node.standing == Standing::absent;
@@ -181,12 +191,12 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
     const bool late = climate.alive >= 3 && (is_late(node, climate) || stranded);
     if (late) note_lateness(node, stranded, now, pace);
     const bool slow =
-        late || (node.standing != Standing::present && now - node.late_at < hold(node, climate));
+        late || now < node.starved_until || (node.standing != Standing::present && now - node.late_at < hold(node, climate));
     if (slow) node.slow_at = now;
     const Standing standing = slow ? Standing::slow : Standing::present;
     if (standing == node.standing) continue;
     const char* reason = was_absent ? "it has been heard again" : "it is punctual again";
-    if (slow) reason = stranded ? "it cannot store its chunks" : "it is kept from its processors";
+    if (slow) reason = stranded ? "it cannot store its chunks" : late ? "it is kept from its processors" : "it is starved";
     verdicts.push_back({id, standing, reason});
   }
 

@@ -30,6 +30,7 @@ class Detector {
   void heard(NodeId node, NodeId relay, Duration round, Lateness lateness, Duration now, const Pace& pace);
   // Whether it finds no two disks for its chunks, though the cluster has them. It is then a poor home.
   void stranded(NodeId node, bool is_stranded, Duration now);
+  void efficient(NodeId node, float efficiency) { nodes_.at(node).efficiency = efficiency; }
   // The witness cannot reach it. Returns whether that is the first word of a refusal since it was last heard.
   bool accused(NodeId node, NodeId witness, bool refuses, Duration now);
 
@@ -61,6 +62,8 @@ class Detector {
     Duration late_since{}, late_at{}, slow_at{};
     std::uint32_t relapses = 0;  // into slowness, in a row
     bool was_stranded = false;
+    float efficiency = 0;
+    Duration starved_until{};
     Record absences;
   };
   struct Climate {

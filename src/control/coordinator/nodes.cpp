@@ -193,6 +193,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   detector_.heard(node, relay, report.round, report.lateness, now, pace_);
   const bool cannot_store = std::ranges::any_of(
       report.store_troubles, [](const auto& each) { return each.second.kind == Error::Kind::unavailable; });
+  detector_.efficient(node, report.time_spent.efficiency);
   detector_.stranded(node, cannot_store && trouble().empty(), now);
   for (const auto& [other, accusation] : report.accused) {
     if (!view().alive(other) || view().members[other].incarnation != accusation.incarnation) continue;

@@ -16,7 +16,7 @@ std::vector<double> home_weights(const membership::View& view, std::span<const N
   std::vector<std::pair<double, NodeId>> measured;
   for (NodeId node = 0; node < nodes.size(); ++node)
     if (const double efficiency = nodes[node].status.time_spent.efficiency;
-        efficiency > 0 && view.present(node))
+        efficiency > 0 && view.alive(node))
       measured.emplace_back(efficiency, node);
   std::ranges::sort(measured);
   std::vector<double> weights(view.members.size(), 1);
