@@ -17,7 +17,6 @@ PERIOD_S = 0.4
 def counts_of(node: Any) -> Counts:
     traced = dict(node["traced"])
     loop = {"event_loop": node["seconds"]["messaging"], "held_bytes": node["held_bytes"]}
-    loop |= {"eff": node["efficiency"], "slow": node["standing"] == "slow"}
     return dict(traced.pop("seconds") | traced | loop)
 
 

@@ -250,7 +250,6 @@ std::string as_json(const ClusterStatus& cluster) {
                {"disk_fault", status.disk.fault},
                {"etcd_fault", status.etcd_fault}};
     for (const auto& [name, use] : uses_of_time) entry["seconds"][name] = status.time_spent.*use;
-    entry["efficiency"] = status.time_spent.efficiency;
     const job::Counts& traced = status.time_spent.jobs;
     entry["traced"] = {{"steps", traced.steps},
                        {"hops", traced.hops},

@@ -1,5 +1,4 @@
 #include "exchange/exchange.hpp"
-#include "job/knob.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -33,7 +32,7 @@ constexpr int usual_memory = 24;  // the usual backlog is averaged over this
 constexpr int quiet_memory = 16;
 
 // A node with more links fills each more slowly, and must wait longer for a batch worth sending.
-Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us * nodes, 1ms, 1ms * (int)knob("delay", 15)); }
+Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us * nodes, 1ms, 15ms); }
 
 }  // namespace
 
@@ -362,18 +361,11 @@ std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) c
 }
 
 std::optional<double> Exchange::mean_window_nearby(std::uint32_t tag) const {
+  const Instant fresh = platform_.clock.now() - mark_life * batch_delay_;
   double sum = 0, count = 0;
   for (const auto& [at, mark, from] : marks_)
-    if (mark.tag == tag && view_->alive(from)) sum += mark.mean_window, ++count;
+    if (mark.tag == tag && at >= fresh && view_->alive(from)) sum += mark.mean_window, ++count;
   return count > 0 ? std::optional(sum / count) : std::nullopt;
-}
-
-std::vector<NodeId> Exchange::laggards(std::uint32_t tag) const {
-  std::vector<NodeId> nodes;
-  if (const std::optional<std::uint32_t> oldest = oldest_window_nearby(tag))
-    for (const auto& [at, mark, from] : marks_)
-      if (mark.tag == tag && mark.window - *oldest <= 1 && view_->alive(from)) nodes.push_back(from);
-  return nodes;
 }
 
 }  // namespace tidewright::exchange

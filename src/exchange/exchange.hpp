@@ -77,9 +77,7 @@ class Exchange final : private platform::Network::Receiver {
   double mean_backlog_us() const { return mean_backlog_us_; }  // the usual, here and on those nodes
   // The oldest window under this tag on any node that was heard from just now.
   std::optional<std::uint32_t> oldest_window_nearby(std::uint32_t tag) const;
-  std::optional<double> mean_window_nearby(std::uint32_t tag) const;
-  // Those of them that are in that window or the next.
-  std::vector<NodeId> laggards(std::uint32_t tag) const;
+  std::optional<double> mean_window_nearby(std::uint32_t tag) const;  // of the same nodes
 
  private:
   void on_frame(platform::Peer from, ByteView frame) override;

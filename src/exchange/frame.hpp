@@ -24,10 +24,10 @@ constexpr std::size_t lane_count = 2;
 struct Load {
   static constexpr std::uint32_t full = 0xffffffff;
 
-  // The oldest window in which the node has particles of one job's member.
+  // The windows in which the node has particles of one job's member.
   struct Mark {
-    std::uint32_t tag = 0;  // 0: unused
-    std::uint32_t window = 0;
+    std::uint32_t tag = 0;     // 0: unused
+    std::uint32_t window = 0;  // the oldest
     std::uint32_t mean_window = 0;
   };
 

@@ -25,7 +25,7 @@ class Availability {
   }
   // Of any task that did not wait.
   void note_task(platform::Duration processor_time, platform::Duration took) {
-    const double weight_s = std::min(efficiency_memory_s, 0.05 + measured_s_ / threads_) * threads_;
+    const double weight_s = std::min(efficiency_memory_s * threads_, first_guess_s * threads_ + measured_s_);
     efficiency_ = (weight_s * efficiency_ + platform::seconds(std::min(processor_time, took))) /
                   (weight_s + platform::seconds(took));
     measured_s_ += platform::seconds(took);
@@ -36,11 +36,10 @@ class Availability {
         measured_s_ > efficiency_memory_s / 2 * threads_ && now - noted_at_ < efficiency_life;
     return is_known ? static_cast<float>(efficiency_) : 0;
   }
-  void forget() { measured_s_ = 0; efficiency_ = 0.8; }
-  double value() const { return std::min(value_, 1.0); }
+  double value() const { return std::clamp(value_, 0.1, 1.0); }
 
  private:
-  static constexpr double memory_s = 1.5, efficiency_memory_s = 0.5;
+  static constexpr double memory_s = 1.5, efficiency_memory_s = 0.5, first_guess_s = 0.05;
   static constexpr std::chrono::minutes efficiency_life{10};
   // What a sound node would make of it. If idle time did not count, a node with little work would seem slow,
   // and get still less.

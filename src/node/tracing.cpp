@@ -1,5 +1,4 @@
 #include "node/tracing.hpp"
-#include "job/knob.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -47,7 +46,6 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
 }
 
 void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
-  if (view_ && !view_->present(self) && view->present(self)) availability_.forget();
   view_ = std::move(view);
   self_ = self;
   double threads_here = 0;
@@ -78,7 +76,6 @@ void Tracing::set_partners() {
 
 void Tracing::start(JobId id, job::SharedJob job) {
   if (runs_.contains(id)) return;
-  set_knobs(job->name);
   Run run{.id = id,
           .particles = job->trajectories_at_once(),
           .frames_before = platform_.network.frames_sent(),
@@ -193,6 +190,10 @@ job::Counts Tracing::counts_of(const Run& run) const {
   return counts;
 }
 
+double Tracing::availability() const {
+  return settings_.loop_processor_time && !shares_core() ? availability_.value() : 1;
+}
+
 void Tracing::note_waits() {
   const platform::Instant now = platform_.clock.now();
   const double passed_s = platform::seconds(now - std::exchange(waits_noted_at_, now));
@@ -241,7 +242,9 @@ void Tracing::announce_load() {
     const traversal::Scheduler& scheduler = run.traversal->scheduler();
     backlog_ns += scheduler.backlog_ns();
     for (const auto& [member, window] : scheduler.rear_windows())
-      if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window, scheduler.mean_window(member)};
+      if (mark != load.marks.end())
+        *mark++ = {scheduler.tag_of(member), window,
+                   static_cast<std::uint32_t>(std::lround(scheduler.horizon().mean_window(member)))};
   }
   load.backlog_us = sum(&Traversal::waiting_bytes) > waiting_room() / 3 * 2
                         ? exchange::Load::full
@@ -269,8 +272,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task(std::span<const JobId> jobs_
   bool holding_back = false;
   for (Run* run : order) {
     const AtWork at_work(run->id);
-    const_cast<traversal::Scheduler&>(run->traversal->scheduler()).set_availability(std::clamp(availability_.value(), 0.1, 1.0));
-    run->traversal->prepare(memory_for(*run));
+    run->traversal->prepare(memory_for(*run), availability());
     if (run->traversal->advance_roll()) tell_();
     holding_back |= run->traversal->is_holding_back();
     if (!(work = run->traversal->next_work())) {
@@ -353,8 +355,7 @@ std::vector<job::Activity> Tracing::activities() const {
   for (const auto& [id, run] : runs_) {
     activities.push_back(run.traversal ? run.traversal->activity() : job::Activity());
     activities.back().job = id;
-    if (settings_.loop_processor_time && !shares_core())
-      activities.back().workload.availability = static_cast<float>(availability_.value());
+    activities.back().workload.availability = static_cast<float>(availability());
     if (run.traversal) run.traversal->program().look_at_idle();
     if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;

@@ -63,6 +63,7 @@ class Tracing final : public control::Tracer {
   std::size_t memory_for(const Run& run) const;
   std::size_t waiting_room() const;
   job::Counts counts_of(const Run& run) const;
+  double availability() const;
   void note_waits();  // before the tasks in hand, or what a job waits for, change
   void share_out();
   void shed();

@@ -1,5 +1,4 @@
 #include "placement/balancer.hpp"
-#include "job/knob.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -290,7 +289,7 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
       cutter.propose(cut_, reviews_since_move_ >= reviews_between_moves);
   if (!next) return nullptr;
   excess_ += excess_learning * (next->cost_now_s / next->cost_s - 1 - excess_);
-  if (reason == nullptr && excess_ > knob("excess", excess_min) && stepping_s >= stepping_per_shedding * moving_s &&
+  if (reason == nullptr && excess_ > excess_min && stepping_s >= stepping_per_shedding * moving_s &&
       next->cost_now_s - next->cost_s > plan_.grid.settling_s / 2)
     reason = "some nodes have far more left than others";
   if (reason == nullptr) return nullptr;
@@ -299,6 +298,12 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
   excess_ = 0;
   if (next->moves_members) reviews_since_move_ = 0;
   return reason;
+}
+
+// A node that turns slow hands its particles on by itself.
+bool Balancer::have_only_slowed(const membership::View& view, std::span<const Share> shares) const {
+  return std::ranges::includes(cut_among_, shares, {}, {}, &Share::node) &&
+         std::ranges::all_of(cut_among_, [&](NodeId node) { return view.alive(node) && view.stays(node); });
 }
 
 const char* Balancer::review(const membership::View& view, std::uint32_t version, bool only_present) {
@@ -318,7 +323,8 @@ const char* Balancer::review(const membership::View& view, std::uint32_t version
     reason = "a member has begun";
   else if (have_nodes_changed && only_present)
     reason = "some nodes cannot step it";
-  else if (have_nodes_changed && !knob("flee", 0) && plan_.grid.has_owners() && !lacks_a_member(view))
+  else if (have_nodes_changed && plan_.grid.has_owners() && !lacks_a_member(view) &&
+           !have_only_slowed(view, nodes))
     reason = "the nodes have changed";
   reason = plan_.grid.has_owners() ? shed(view, nodes, reason) : bisect(view, nodes, reason);
   if (reason == nullptr) return nullptr;

@@ -54,6 +54,7 @@ class Balancer {
   std::vector<Share> shares(const membership::View& view) const;
   bool lacks_a_member(const membership::View& view) const;
   bool everyone_has_cut(const membership::View& view) const;
+  bool have_only_slowed(const membership::View& view, std::span<const Share> shares) const;
   bool is_settled(const membership::View& view) const;
   Demand demand(const membership::View& view) const;
   static double mean_left_s(std::span<const Share> shares, const Demand& wanted);

@@ -1,5 +1,4 @@
 #include "placement/router.hpp"
-#include "job/knob.hpp"
 
 #include <cmath>
 
@@ -20,8 +19,9 @@ constexpr double inflow_windows = 2;
 // worth that.
 constexpr double margin_if_kept = 0.25, margin_to_keep = 1.0;
 
-// A node is running out of work when it has this part of another's.
-constexpr double thief_share = 0.25;
+// A node steals when it has this part of another's backlog. Where bricks have owners, the late hold the
+// others back, so it does not wait to run out.
+constexpr double thief_share = 0.25, thief_share_with_owners = 0.6;
 constexpr double stolen_share = 0.33;  // of the difference
 constexpr double theft_loads_min = 4;  // the stolen work, over what the thief must load
 constexpr std::size_t victims_compared = 4;
@@ -73,22 +73,28 @@ std::span<const Share> Router::owners_of(const Batch& batch) {
   if (!has_blocks(batch.member)) return {};
   const job::Cut::Tree& tree = tree_of(batch.member);
   const job::BrickGrid& grid = job_.plan.grid;
-  if (!grid.has_owners() || std::ranges::binary_search(tree.shed, batch.brick)) {
+  if (!grid.has_owners() || is_shed(batch)) {
     find_owners(grid, tree, batch.brick, owners_);
     return owners_;
   }
-  const auto can_step = [this, &cut = *cuts_.at(batch.member)](NodeId node) {
+  const auto can_own = [this, &cut = *cuts_.at(batch.member)](NodeId node) {
     return view_->present(node) && !std::ranges::binary_search(cut.passed_over, node);
   };
-  const NodeId owner = owner_of(grid, batch.member, middle_of(job_.plan, batch.brick), tree.owners, can_step);
+  const NodeId owner = owner_of(grid, batch.member, middle_of(job_.plan, batch.brick), tree.owners, can_own);
   owners_.assign(owner == no_node ? 0 : 1, {owner, 1});
   return owners_;
 }
 
+// Where bricks have owners, a slow node would hold the others back until the next cut.
+bool Router::can_step(NodeId node) const {
+  return job_.plan.grid.has_owners() ? view_->present(node) : view_->alive(node);
+}
+
 bool Router::is_left_out(std::uint32_t member) const {
   if (!has_blocks(member)) return false;
-  return job_.plan.grid.has_owners() ? is_passed_over_ || cuts_.at(member)->pool != own_pool()
-                                     : std::ranges::count(tree_of(member).nodes, self_) == 0;
+  return job_.plan.grid.has_owners()
+             ? is_passed_over_ || !can_step(self_) || cuts_.at(member)->pool != own_pool()
+             : std::ranges::count(tree_of(member).nodes, self_) == 0;
 }
 
 exchange::Exchange::Backlog Router::backlog_of(NodeId node) const {
@@ -110,21 +116,20 @@ NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
   const std::size_t first = std::min(place - std::min(place, count / 2), nodes.size() - count);
   const std::size_t drawn = random_() % count;
   for (std::size_t turn = 0; turn < count; ++turn)
-    if (const NodeId node = nodes[first + (drawn + turn) % count]; view_->present(node)) return node;
+    if (const NodeId node = nodes[first + (drawn + turn) % count]; can_step(node)) return node;
   return self_;
 }
 
 // A crowd may have moved into a brick since the reports, and would bury its owner.
 bool Router::is_unforeseen_crowd(const Batch& batch) const {
   return job_.plan.grid.has_owners() && has_blocks(batch.member) && !is_left_out(batch.member) &&
-         batch.work_us * fetch_share_max >= load_us_ &&
-         !std::ranges::binary_search(tree_of(batch.member).shed, batch.brick) &&
+         batch.work_us * fetch_share_max >= load_us_ && !is_shed(batch) &&
          !std::ranges::binary_search(tree_of(batch.member).recalled, batch.brick);
 }
 
 std::span<const Router::Part> Router::deal(const Batch& batch, bool is_displaced) {
   parts_.clear();
-  if (is_displaced && (view_->present(self_) || !knob("flee", 0)) && is_unforeseen_crowd(batch)) return parts_ = {{self_, batch.particles}};
+  if (is_displaced && is_unforeseen_crowd(batch)) return parts_ = {{self_, batch.particles}};
   const std::size_t lots = std::max<std::size_t>(batch.particles / dealt_min, 1);
   // Rounding from a random offset gives each owner its share on average, however small the batch.
   double end = std::uniform_real_distribution()(random_);
@@ -134,7 +139,7 @@ std::span<const Router::Part> Router::deal(const Batch& batch, bool is_displaced
     const std::size_t until = std::min(static_cast<std::size_t>(end), lots) * batch.particles / lots;
     if (until <= dealt) continue;
     const std::size_t particles = until - std::exchange(dealt, until);
-    const NodeId taker = view_->present(node) || (view_->alive(node) && !knob("flee", 0)) ? node : stand_in_for(node, batch.member);
+    const NodeId taker = can_step(node) ? node : stand_in_for(node, batch.member);
     if (taker == self_ || std::isinf(backlog_of(taker).now_us)) continue;
     parts_.push_back({taker, particles});
     kept -= particles;
@@ -154,6 +159,11 @@ Router::Stream& Router::count(const Batch& batch) {
   return stream;
 }
 
+// A crowd that is sent here, by a cut or a theft, is meant to stay.
+void Router::note_arrival(const Batch& batch) {
+  count(batch).kept |= job_.plan.grid.has_owners() && batch.work_us >= load_us_;
+}
+
 NodeId Router::draw(std::span<const Share> owners) {
   if (owners.size() == 1) return owners.front().node;
   double left = std::uniform_real_distribution()(random_);
@@ -164,11 +174,13 @@ NodeId Router::draw(std::span<const Share> owners) {
 
 NodeId Router::choose(const Batch& batch, const Here& here) {
   const std::span<const Share> owners = owners_of(batch);
-  if (!owners.empty() && !view_->present(self_) && knob("flee", 0)) {
+  if (owners.empty()) return self_;
+  if (!can_step(self_)) {
     const NodeId owner = draw(owners);
-    return view_->present(owner) ? owner : stand_in_for(owner, batch.member);
+    return can_step(owner) && !std::isinf(backlog_of(owner).now_us) ? owner
+                                                                    : stand_in_for(owner, batch.member);
   }
-  if (owners.empty() || std::ranges::count(owners, self_, &Share::node) > 0) return self_;
+  if (std::ranges::count(owners, self_, &Share::node) > 0) return self_;
 
   Stream& stream = count(batch);
   const auto keep = [&] {
@@ -178,17 +190,19 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
   const bool may_load = stream.kept || here.has_room;
   const bool is_fetched = job_.plan.grid.has_owners();
   const double work_us = std::max(stream.work_us, stream.work_before_us);
-  const bool is_shed = is_fetched && std::ranges::binary_search(tree_of(batch.member).shed, batch.brick);
-  const double dear = is_shed ? knob("keepshed", 1) : knob("keep", 1);
-  if (may_load && work_us / dear * (is_fetched ? inflow_windows * fetch_share_max : load_share_max) >= load_us_)
+  // A shed brick is hot. If every node with a few of its particles fetched it, its owner would hold them all
+  // up.
+  const bool may_join = !is_fetched || !is_shed(batch) || stream.kept || stream.kept_before;
+  if (may_load && may_join &&
+      work_us * (is_fetched ? inflow_windows * fetch_share_max : load_share_max) >= load_us_)
     return keep();
 
   const NodeId one = draw(owners), other = draw(owners);
   const NodeId owner = one == other || backlog_of(one).now_us <= backlog_of(other).now_us ? one : other;
   const exchange::Exchange::Backlog theirs = backlog_of(owner);
-  if (std::isinf(theirs.now_us) || (knob("flee", 0) && !view_->present(owner))) return keep();
+  if (std::isinf(theirs.now_us) || !can_step(owner)) return keep();
   // The wind for so few would burden the owner and its link more than they do.
-  if (is_fetched && work_us / dear < load_us_) return owner;
+  if (is_fetched && work_us < load_us_) return owner;
   if (!exchange_.has_credit(owner)) return keep();
   if (stream.kept) return theirs.now_us > here.backlog_us + margin_if_kept * round_us() ? self_ : owner;
   const double ours_us = lasting_us({here.backlog_us, backlog_of(self_).usual_us});
@@ -199,13 +213,8 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
 bool Router::can_spare(double victims_us, double thiefs_us, unsigned threads) const {
   const double least_us =
       std::max(theft_loads_min * load_us_ / threads, platform::seconds(exchange_.batch_delay()) * 1e6 / 4);
-  return victims_us >= 4 * least_us && thiefs_us <= knob("thief", thief_share) * victims_us;
-}
-
-NodeId Router::find_laggard(std::uint32_t tag) {
-  std::vector<NodeId> laggards = exchange_.laggards(tag);
-  std::erase_if(laggards, [this](NodeId node) { return pools_.of_node(node) != own_pool(); });
-  return laggards.empty() || !may_steal() ? no_node : laggards[random_() % laggards.size()];
+  return victims_us >= 4 * least_us &&
+         thiefs_us <= (job_.plan.grid.has_owners() ? thief_share_with_owners : thief_share) * victims_us;
 }
 
 NodeId Router::find_victim(double backlog_us, unsigned threads) {
@@ -231,7 +240,7 @@ NodeId Router::find_victim(double backlog_us, unsigned threads) {
 
 double Router::spare_us(double backlog_us, double thiefs_us, unsigned threads) const {
   const double ours_us = std::min(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
-  return can_spare(ours_us, thiefs_us, threads) ? (backlog_us - thiefs_us) * knob("take", stolen_share) : 0;
+  return can_spare(ours_us, thiefs_us, threads) ? (backlog_us - thiefs_us) * stolen_share : 0;
 }
 
 }  // namespace tidewright::placement

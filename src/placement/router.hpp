@@ -2,8 +2,8 @@
 // bits. journal/blocks-follow-the-work.md has the numbers.
 //
 // A new cut moves every particle to its brick's owner, once. Between cuts a particle that enters another's
-// brick hops only if that is cheaper than fetching the wind, and the owner is not far busier. A node that
-// runs out of work steals some in its pool.
+// brick hops only if that is cheaper than fetching the wind, and the owner is not far busier. A node with
+// a short backlog steals in its pool.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -50,7 +50,7 @@ class Router {
   bool has_blocks(std::uint32_t member) const { return cuts_.contains(member); }
   std::map<std::uint32_t, job::Ownership> ownerships() const;  // by member
 
-  // Whether the member has blocks, and this node none of them.
+  // Whether the member has blocks, and this node is to step none of them.
   bool is_left_out(std::uint32_t member) const;
 
   // Divides a batch among its brick's owners. The answer lasts until the next call.
@@ -59,8 +59,8 @@ class Router {
   // For a batch that has just been stepped here.
   NodeId choose(const Batch& batch, const Here& here);
   // Other nodes have sent these.
-  void note_arrival(const Batch& batch) { count(batch); }
-  // A node with work to spare, if this one is running out. Backlogs are for each thread.
+  void note_arrival(const Batch& batch);
+  // A node with work to spare, if this one has much less. Backlogs are for each thread.
   NodeId find_victim(double backlog_us, unsigned threads);
   // How much of this node's backlog a thief should get.
   double spare_us(double backlog_us, double thiefs_us, unsigned threads) const;
@@ -68,9 +68,6 @@ class Router {
   // Loads since its pool's cut, of bricks outside this node's block.
   double strays() const { return strays_; }
   double load_us() const { return load_us_; }
-
-  // One of the nodes that this one waits for, under a tag of exchange::Load; or no_node.
-  NodeId find_laggard(std::uint32_t tag);
 
  private:
   bool may_steal() const { return view_->present(self_) && !is_passed_over_; }
@@ -83,6 +80,10 @@ class Router {
 
   // The member must have blocks.
   const job::Cut::Tree& tree_of(std::uint32_t member) const { return cuts_.at(member)->trees.at(member); }
+  bool can_step(NodeId node) const;
+  bool is_shed(const Batch& batch) const {
+    return std::ranges::binary_search(tree_of(batch.member).shed, batch.brick);
+  }
   bool is_unforeseen_crowd(const Batch& batch) const;
   Stream& count(const Batch& batch);
   std::span<const Share> owners_of(const Batch& batch);

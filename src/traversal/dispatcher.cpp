@@ -1,5 +1,4 @@
 #include "traversal/dispatcher.hpp"
-#include "job/knob.hpp"
 
 #include <cmath>
 #include <numbers>
@@ -16,10 +15,8 @@ constexpr std::size_t message_body_bytes = 64 * KiB;  // or one particle, if tha
 constexpr double batch_ns_max = 2e6;                  // of work, so that a crowd is routed a part at a time
 constexpr std::size_t placed_bytes_max = 2 * MiB;     // in one turn of the event loop
 constexpr std::uint32_t born_windows_ahead = 4;
-// The work in a stolen queue, over the load of its brick. A thief that must fetch it holds the member back.
-constexpr double stolen_loads_min = 2, stolen_fetches_min = 10;
-constexpr double given_fetches_min = 3, gift_share = 0.08;  // of the giver's particles
-constexpr int gifts_per_window_max = 3;
+// The work in a stolen queue, over the load of its brick.
+constexpr double stolen_loads_min = 2, stolen_fetches_min = 3;
 constexpr std::chrono::seconds answer_awaited{1};
 // In all the nodes' reports together, and the bounds for one.
 constexpr std::size_t reported_bricks = 16384, reported_bricks_min = 16, reported_bricks_max = 256;
@@ -53,11 +50,9 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
   nodes_ = view->members.size();
   scheduler_.set_nodes(nodes_);
   unconfirmed_.set_view(view, self, displaced_);
-  const bool is_slow = !view->present(self);
+  const bool turns_slow = std::exchange(is_present_, view->present(self)) && !is_present_;
   router_.set_view(std::move(view), self);
-  if (is_slow && knob("flee", 0))
-    scheduler_.queues().take_if([&](QueueKey key) { return !key.stays_home; },
-      [&](QueueKey key, Pile particles) { displaced_.adopt(key, std::move(particles)); });
+  if (turns_slow && kit_.from_files()) pass_on(true);
 }
 
 void Dispatcher::hear(const job::Pulse& pulse) {
@@ -254,28 +249,15 @@ void Dispatcher::steal() {
   if (now < next_theft_ || !displaced_.empty()) return;
   next_theft_ = now + exchange_.batch_delay();
   const double backlog_us = scheduler_.backlog_ns() / 1000 / threads_;
-  const std::uint32_t held = scheduler_.pulls() ? Steal::no_member : scheduler_.member_held_at_lead().value_or(Steal::no_member);
-  NodeId victim = no_node;
-  if (held == Steal::no_member) {
-    if (may_steal_ || (cut_version_ > 0 && now - displaced_at_ > std::chrono::milliseconds((int)knob("calm", 1e6)))) victim = router_.find_victim(backlog_us, threads_);
-  } else if (const QueueKey at{scheduler_.queues().begin()->first.window, held};
-             std::exchange(held_at_, at) != at) {
-    victim = router_.find_laggard(scheduler_.tag_of(held));
-  }
+  const bool has_settled =
+      may_steal_ ||
+      (kit_.from_files() && platform::seconds(now - displaced_at_) > kit_.job->plan.grid.settling_s &&
+       cut_version_ > 0);
+  const NodeId victim = has_settled ? router_.find_victim(backlog_us, threads_) : no_node;
   if (victim == no_node) return;
   next_theft_ = now + answer_awaited;
   exchange_.send(victim, exchange::Topic::stealing,
-                 bytes_of(Steal{kit_.id, static_cast<float>(backlog_us), 0, held}), {});
-}
-
-// No cut foresees all that slows a node. So one that holds others back gives them a little in each window,
-// until it no longer does. Only crowds are given, and those stay where they go.
-double Dispatcher::spare_for_leader_ns(std::uint32_t member) {
-  const auto rear = scheduler_.rear_windows().find(member);
-  if (rear == scheduler_.rear_windows().end()) return 0;
-  auto& [window, gifts] = gifts_[member];
-  if (std::exchange(window, rear->second) != rear->second) gifts = 0;
-  return ++gifts <= knob("gifts", gifts_per_window_max) ? gift_share * scheduler_.round_ns(member) : 0;
+                 bytes_of(Steal{kit_.id, static_cast<float>(backlog_us), 0}), {});
 }
 
 void Dispatcher::take_steal(NodeId from, ByteView message) {
@@ -288,19 +270,13 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
   // Near the end, the particles would be done here before the thief had their wind.
   const bool has_time = scheduler_.left_ns() / threads_ >= kit_.job->plan.grid.settling_s * 1e9 / 2;
   const double backlog_ns = scheduler_.backlog_ns();
-  const bool holds_it_back = steal.held_member != Steal::no_member;
   const double kept_ns =
       backlog_ns -
-      (holds_it_back
-           ? spare_for_leader_ns(steal.held_member)
-           : 1000.0 * threads_ * router_.spare_us(backlog_ns / 1000 / threads_, steal.backlog_us, threads_));
+      1000.0 * threads_ * router_.spare_us(backlog_ns / 1000 / threads_, steal.backlog_us, threads_);
+  const double stolen_ns_min = (kit_.from_files() ? stolen_fetches_min : stolen_loads_min) * kit_.load_ns();
   Bytes room;
   while (has_time && scheduler_.backlog_ns() > kept_ns && !exchange_.crowded()) {
-    const auto stolen =
-        scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns, (holds_it_back       ? given_fetches_min
-                                                                  : kit_.from_files() ? knob("fetches", stolen_fetches_min)
-                                                                                      : stolen_loads_min) *
-                                                                     kit_.load_ns());
+    const auto stolen = scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns, stolen_ns_min);
     if (!stolen) break;
     send(from, stolen->queue, stolen->particles.joined(room));
     counts_.hops += stolen->particles.bytes() / kit_.particle_bytes;

@@ -69,7 +69,6 @@ class Dispatcher {
   void note_dropped(std::size_t bytes, const char* why);
   void take_cut(const job::Cut& cut);
   void bring_forth();
-  double spare_for_leader_ns(std::uint32_t member);
   void place_from(Queues& pool, bool are_hops);
 
   const Kit& kit_;
@@ -94,12 +93,10 @@ class Dispatcher {
   std::uint32_t cut_version_ = 0, survey_ = 0;
   platform::Instant delivered_until_{};  // as of that survey
   platform::Instant next_theft_{}, busy_at_{}, displaced_at_{};
-  std::map<std::uint32_t, std::pair<std::uint32_t, int>>
-      gifts_;         // by member: a rear window, and thefts in it
-  QueueKey held_at_;  // where this node last waited for a laggard, and asked it for work
   job::Counts counts_;
   exchange::DropCount dropped_;
   double stepped_s_at_cut_ = 0;
+  bool is_present_ = false;
   bool dealing_ = false;    // what had been released when the cut came
   bool may_steal_ = false;  // while a cut moves particles, their new nodes only seem to be running out
 };

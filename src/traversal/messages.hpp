@@ -18,12 +18,9 @@ struct [[gnu::packed]] ParticlesHead {
 // A node that is running out of work asks another for some. The answer follows the particles, if there are
 // any.
 struct [[gnu::packed]] Steal {
-  static constexpr std::uint32_t no_member = 0xffffffff;
-
   JobId job;
   float backlog_us;  // the thief's, for each thread
   std::uint8_t is_answer;
-  std::uint32_t held_member = no_member;  // in which the thief waits for the other to catch up
 };
 
 struct [[gnu::packed]] ResultsHead {

@@ -1,5 +1,4 @@
 #include "traversal/scheduler.hpp"
-#include "job/knob.hpp"
 
 #include <algorithm>
 
@@ -12,13 +11,18 @@ constexpr std::size_t visits_max = 64;
 // A task copies its particles several times, which is quick while they stay in the processor's cache.
 constexpr std::size_t task_bytes_max = MiB;
 constexpr std::size_t queues_surveyed_per_task = 16, tasks_per_survey_max = 8;  // for each thread
-constexpr std::chrono::milliseconds survey_life{2};
+constexpr std::chrono::milliseconds survey_life{2}, weighing_life{5};
 constexpr std::size_t held_queues_max = 256, passed_queues_max = 16;
 // A node with more wind than this in use is held to a lead over the oldest particles nearby, and reads no
 // further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
-constexpr std::size_t unfelt_wind_bytes = 64 * MiB, heavy_wind_bytes = 256 * MiB;
-constexpr std::uint32_t lead_windows_max = 6, heavy_lead_windows_max = 3;
+constexpr std::size_t unfelt_wind_bytes = 64 * MiB;
+// A long lead rides out the stalls of other machines, but the wind that it keeps must be paid for in fresh
+// memory.
+constexpr std::size_t heavy_wind_bytes_min = 256 * MiB, heavy_wind_bytes_per_thread = 96 * MiB;
+constexpr std::uint32_t lead_windows_max = 24, heavy_lead_windows_max = 3;
+constexpr std::uint32_t straggling_windows = 6;       // behind where the rear has been
 constexpr std::uint32_t shared_lead_windows_max = 2;  // a node that waits leaves its core to the one behind
+constexpr double whole_crowd_share = 0.7;             // a thief that wants this much of a crowd gets it all
 constexpr double stragglers_share_max = 0.25;         // of a mean node's particles
 // Where very many nodes share cores, visits and letters are tiny, and one that waits leaves its core to
 // others.
@@ -34,11 +38,8 @@ Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::
       costs_(costs),
       shares_core_(shares_core),
       threads_(threads),
-      windows_ahead_(knob("ahead", windows_ahead_min)),
-      strayed_from_(kit.bricks.count()) {
-  span_ = knob("pull", 0);
-  pulls_ = kit.from_files() && span_ > 0;
-}
+      windows_ahead_(windows_ahead_min),
+      strayed_from_(kit.bricks.count()) {}
 
 std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   std::map<std::uint32_t, std::uint32_t> oldest;
@@ -98,7 +99,7 @@ void Scheduler::find_rear() {
   for (const auto& [at, bytes] : windows) {
     const auto [member, window] = at;
     stragglers[member] += static_cast<double>(bytes);
-    if (stragglers[member] >= stragglers_max || window + lead_windows_max >= furthest_rear_[member])
+    if (stragglers[member] >= stragglers_max || window + straggling_windows >= furthest_rear_[member])
       own_rear_.insert(at);
   }
   rear_ = surveyed_oldest_;
@@ -111,33 +112,21 @@ void Scheduler::find_rear() {
   }
 }
 
-double Scheduler::urgency(QueueKey key) const {
-  if (!pulls_) return 1;
-  const auto horizon = horizons_.find(key.member);
-  if (horizon == horizons_.end()) return 1 / availability_;
-  return std::max(horizon->second - key.window, 0.0) / span_ / availability_;
+double Scheduler::weight(QueueKey key) const {
+  return kit_.from_files() ? horizon_.weight(key) / availability_ : 1;
 }
 
 void Scheduler::weigh_backlog(platform::Instant now) {
-  if (!pulls_ || now - weighed_at_ < exchange_.batch_delay() / 2) return;
+  if (!kit_.from_files() || (now - weighed_at_ < weighing_life && !is_empty())) return;
   weighed_at_ = now;
-  const auto each = [&](auto&& visit) {
-    for (const auto& [key, queue] : queues_) visit(key, queue.particles.bytes() / kit_.particle_bytes);
-    for (const auto& [key, particles] : being_stepped_) visit(key, particles);
-  };
-  std::map<std::uint32_t, std::pair<double, double>> sums;
-  each([&](QueueKey key, double particles) {
-    sums[key.member].first += particles * key.window;
-    sums[key.member].second += particles;
-  });
-  means_.clear();
-  horizons_.clear();
-  for (const auto& [member, sum] : sums) {
-    const double own = means_[member] = sum.first / sum.second;
-    horizons_[member] = std::min<double>(exchange_.mean_window_nearby(tag_of(member)).value_or(own) + span_, kit_.windows.count());
-  }
-  due_ns_ = 0;
-  each([&](QueueKey key, double particles) { due_ns_ += particles * costs_.of(key.member, key.brick).visit_ns * urgency(key); });
+  horizon_.clear();
+  for (auto queue = queues_.begin(); queue != queues_.end(); ++queue)
+    horizon_.add(queue->first, work_ns(queue));
+  for (const auto& [key, particles] : being_stepped_)
+    horizon_.add(key, static_cast<double>(particles) * costs_.of(key.member, key.brick).visit_ns);
+  for (const auto& [member, oldest] : surveyed_oldest_)
+    horizon_.place(member, exchange_.mean_window_nearby(tag_of(member)));
+  due_ns_ = horizon_.backlog_ns() / availability_;
 }
 
 // Part of the memory is kept back, so that the frontier's own bricks need not evict those that came early.
@@ -148,25 +137,10 @@ std::size_t Scheduler::live_wind_bytes() const {
 }
 
 std::uint32_t Scheduler::lead_max() const {
-  if (knob("lead", 0) > 0) return knob("lead", 0);
   if (shares_core_ && kit_.from_files()) return shared_lead_windows_max;
   if (live_wind_bytes() <= unfelt_wind_bytes) return kit_.windows.count();
-  return live_wind_bytes() > heavy_wind_bytes ? heavy_lead_windows_max : lead_windows_max;
-}
-
-std::optional<std::uint32_t> Scheduler::member_held_at_lead() const {
-  if (!kit_.from_files() || queues_.empty() || queues_.begin()->second.admitted) return std::nullopt;
-  const QueueKey first = queues_.begin()->first;
-  const auto rear = rear_.find(first.member);
-  return rear != rear_.end() && first.window > rear->second + lead_max() ? std::optional(first.member)
-                                                                         : std::nullopt;
-}
-
-double Scheduler::round_ns(std::uint32_t member) const {
-  double ns = 0;
-  for (auto queue = queues_.begin(); queue != queues_.end(); ++queue)
-    if (queue->first.member == member) ns += work_ns(queue);
-  return ns;
+  const std::size_t heavy_bytes = std::max(heavy_wind_bytes_min, threads_ * heavy_wind_bytes_per_thread);
+  return live_wind_bytes() > heavy_bytes ? heavy_lead_windows_max : lead_windows_max;
 }
 
 bool Scheduler::is_within_limit(QueueKey key) const {
@@ -408,23 +382,26 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
 
 std::optional<Work::Visit> Scheduler::take_spare(double wanted_ns, double work_ns_min) {
   auto longest = queues_.end();
+  double longest_ns = 0;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     if (!entry->second.admitted || entry->first.stays_home) continue;
-    if (work_ns(entry) < work_ns_min) continue;
-    if (longest == queues_.end() || work_ns(entry) * urgency(entry->first) > work_ns(longest) * urgency(longest->first)) longest = entry;
+    const double ns = work_ns(entry), counted_ns = ns * weight(entry->first);
+    if (ns >= work_ns_min && counted_ns > longest_ns) longest = entry, longest_ns = counted_ns;
   }
-  if (longest == queues_.end() || work_ns(longest) < work_ns_min) return std::nullopt;
+  if (longest == queues_.end()) return std::nullopt;
   const QueueKey key = longest->first;
-  if (urgency(key) == 0) return std::nullopt;
-  const double visit_ns = costs_.of(key.member, key.brick).visit_ns * urgency(key);
+  if (kit_.from_files()) {  // every part of a crowd needs all of its brick
+    if (wanted_ns < work_ns_min * weight(key)) return std::nullopt;
+    if (wanted_ns > whole_crowd_share * longest_ns) wanted_ns = 2 * longest_ns;
+  }
+  const double visit_ns = costs_.of(key.member, key.brick).visit_ns * weight(key);
   // Rounded down, or idle nodes would pass a last particle among them for ever.
-  std::size_t wanted = static_cast<std::size_t>(wanted_ns / visit_ns);
-  if (pulls_ && wanted_ns / urgency(key) < work_ns_min) return std::nullopt;
-  if (pulls_ && wanted_ns > 0.7 * work_ns(longest) * urgency(key)) wanted *= 2;
+  const auto wanted = static_cast<std::size_t>(wanted_ns / visit_ns);
   if (wanted == 0) return std::nullopt;
   Pile taken = queues_.take(longest, wanted * kit_.particle_bytes);
   const std::size_t particles = taken.bytes() / kit_.particle_bytes;
-  (pulls_ ? due_ns_ : backlog_ns_) -= static_cast<double>(particles) * visit_ns;
+  double& backlog = kit_.from_files() ? due_ns_ : backlog_ns_;
+  backlog = std::max(backlog - static_cast<double>(particles) * visit_ns, 0.0);
   return Work::Visit{key, std::move(taken)};
 }
 

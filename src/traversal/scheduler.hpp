@@ -9,6 +9,7 @@
 #include "job/bricks.hpp"
 #include "traversal/brick_set.hpp"
 #include "traversal/costs.hpp"
+#include "traversal/horizon.hpp"
 #include "traversal/sweep.hpp"
 #include "traversal/work.hpp"
 
@@ -38,19 +39,19 @@ class Scheduler {
   void survey(platform::Instant now);
   // These follow a survey. The visits are as Work wants them, and take about `task_ns_min` or more.
   std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
-  // For another node: up to that much work, from the longest of the oldest queues. Nothing, if that queue has
-  // less than `work_ns_min`.
-  std::optional<Work::Visit> take_spare(double work_ns, double work_ns_min);
+  // For another node: about that much of the backlog, from the queue that has most of it. Nothing, if a visit
+  // to that queue is less than `work_ns_min`.
+  std::optional<Work::Visit> take_spare(double wanted_ns, double work_ns_min);
   // After an error the particles go back to their queues.
   void finish(Work& work, platform::Duration took);
 
-  // Of what there is room to step, whether or not its bricks have come.
-  double backlog_ns() const { return pulls_ ? due_ns_ : backlog_ns_; }
-  double left_ns() const { return left_ns_; }  // to take those particles to the end of the run
-  void add_backlog(double ns) { backlog_ns_ += pulls_ ? 0 : ns; }
-  bool pulls() const { return pulls_; }
-  void set_availability(double a) { availability_ = a; }
-  std::uint32_t mean_window(std::uint32_t member) const { return means_.contains(member) ? std::lround(means_.at(member)) : 0; }
+  // Of one visit to all that there is room to step. With wind from files it is as in horizon.hpp, and longer
+  // on a node that is less available.
+  double backlog_ns() const { return kit_.from_files() ? due_ns_ : backlog_ns_; }
+  double left_ns() const { return left_ns_; }  // to take what there is room to step to the end of the run
+  void add_backlog(double ns) { backlog_ns_ += ns; }
+  void set_availability(double share) { availability_ = share; }  // as in node::Availability
+  const Horizon& horizon() const { return horizon_; }
   // A brick that it could do without.
   bool may_load_more() const { return may_load_twice() || has_room(); }
   // The bricks that this node makes take time from other nodes.
@@ -66,9 +67,6 @@ class Scheduler {
   bool is_holding_back() const { return holding_back_; }
   bool waits_for_homes() const;
   job::Use wait() const { return wait_; }  // of the oldest queue that cannot be stepped
-  // If nothing more can be stepped until another node has caught up.
-  std::optional<std::uint32_t> member_held_at_lead() const;
-  double round_ns(std::uint32_t member) const;  // to visit each of its waiting particles once
   // Particles that must be stepped here are free to be, and have not been yet.
   bool owes_own_steps() const;
   const job::LegLimits& leg_limits() const { return leg_limits_; }
@@ -90,7 +88,7 @@ class Scheduler {
   void advance_frontier();
   void find_rear();
   void weigh_backlog(platform::Instant now);
-  double urgency(QueueKey key) const;
+  double weight(QueueKey key) const;  // of a visit, in the backlog
   bool has_room() const;
   std::uint32_t lead_max() const;
   std::size_t live_wind_bytes() const;  // from files
@@ -134,12 +132,10 @@ class Scheduler {
   std::optional<QueueKey> unfinished_;  // its bricks are still in the processor's cache
   std::vector<bool> strayed_from_;      // by brick: steps there reach too far to linger in its halo
   double backlog_ns_ = 0, left_ns_ = 0;
-  bool holding_back_ = false;
-  bool pulls_ = false;
+  Horizon horizon_{kit_.windows.count()};
   double due_ns_ = 0, availability_ = 1;
   platform::Instant weighed_at_{};
-  std::map<std::uint32_t, double> means_, horizons_;
-  double span_ = 1;
+  bool holding_back_ = false;
   job::Use wait_ = job::Use::waiting_for_particles;
 };
 

@@ -180,7 +180,7 @@ bool Traversal::may_release() const {
   });
 }
 
-void Traversal::prepare(std::size_t particle_memory_bytes) {
+void Traversal::prepare(std::size_t particle_memory_bytes, double availability) {
   if (failure_) return;
   if (supply_->trouble()) dispatcher_.pass_on(ledger_.has_shards());
   if (!supply_->has_grid()) return dispatcher_.place();
@@ -193,6 +193,7 @@ void Traversal::prepare(std::size_t particle_memory_bytes) {
   if (const Bytes copies = recounter_.take_released(); !copies.empty())
     dispatcher_.take_released(sort_released(*kit_, copies));
   dispatcher_.place();
+  scheduler_.set_availability(availability);
   scheduler_.survey(around_.platform.clock.now());
   if (!scheduler_.sweeps() && !supply_->trouble() && !fitness_.is_known_unfit(around_.platform.clock.now()))
     dispatcher_.steal();

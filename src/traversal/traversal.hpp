@@ -48,7 +48,7 @@ class Traversal {
   void take_results(ByteView message);
 
   // Sends out what has no node yet, and finds what can be stepped. Then ask for the work.
-  void prepare(std::size_t particle_memory_bytes);
+  void prepare(std::size_t particle_memory_bytes, double availability);
   bool advance_roll() { return answerer_.advance(); }  // returns whether the coordinator should hear at once
   std::unique_ptr<Work> next_work();
   // There may be something to do in a moment, even if nothing happens.

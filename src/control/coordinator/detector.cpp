@@ -1,5 +1,4 @@
 #include "control/coordinator/detector.hpp"
-#include "job/knob.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -33,7 +32,7 @@ void Detector::Record::add(Duration now) {
 
 void Detector::admit(NodeId node, Standing standing, Duration from) {
   if (node >= nodes_.size()) nodes_.resize(node + 1);
-  nodes_[node] = {.standing = standing};
+  nodes_[node] = {.standing = standing, .is_held = standing == Standing::slow};
   if (standing != Standing::absent) nodes_[node].heard_at = from;
   if (standing == Standing::slow) nodes_[node].late_since = nodes_[node].late_at = from;
 }
@@ -71,7 +70,7 @@ bool Detector::accused(NodeId id, NodeId witness, bool refuses, Duration now) {
 
 Duration Detector::late_for(NodeId id) const {
   const Node& node = nodes_.at(id);
-  return node.standing == Standing::slow ? node.late_at - node.late_since : Duration{};
+  return node.is_held ? node.late_at - node.late_since : Duration{};
 }
 
 Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) {
@@ -83,7 +82,7 @@ Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) 
     usual.push_back(node.lateness.usual);
     worst.push_back(node.lateness.worst);
     stalled.push_back(node.lateness.stalled);
-    if (node.standing == Standing::slow) ++slow;
+    if (node.is_held) ++slow;
     if (now - node.heard_at > pace.silence() / 2) ++quiet;
   }
   Climate climate{.alive = usual.size(), .slow = slow, .silence = pace.silence(), .usual = typical(stalled)};
@@ -153,7 +152,7 @@ void Detector::note_lateness(Node& node, bool stranded, Duration now, const Pace
     const Duration soon = stranded ? 1min : pace.silence() * 3 / 2;
     node.relapses = now - node.slow_at < soon ? std::min(node.relapses + 1, relapses_max) : 0;
   }
-  if (node.standing != Standing::slow) node.late_since = now;
+  if (!node.is_held) node.late_since = now;
   node.late_at = now;
   node.was_stranded = stranded;
 }
@@ -169,15 +168,6 @@ Duration Detector::hold(const Node& node, const Climate& climate) {
 std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const Pace& pace) {
   const Climate climate = survey(self, now, pace);
   std::vector<Verdict> verdicts;
-  std::vector<std::pair<float, NodeId>> measured;
-  for (NodeId id = 0; id < nodes_.size(); ++id)
-    if (nodes_[id].standing == Standing::present && nodes_[id].efficiency > 0 && now - nodes_[id].starved_until > 500ms) measured.emplace_back(nodes_[id].efficiency, id);
-  std::ranges::sort(measured);
-  std::size_t slows = climate.slow;
-  for (const auto& [efficiency, id] : measured)
-    if (efficiency < knob("starved", 0) * measured[measured.size() / 2].first && ++slows <= climate.alive / knob("most", 8))
-      nodes_[id].starved_until = now + 1s * (int)knob("hold", 20);
-  if (!knob("starved", 0)) for (Node& node : nodes_) node.starved_until = {};
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
     const bool was_absent = node.standing == Standing::absent;
@@ -191,12 +181,14 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
     const bool late = climate.alive >= 3 && (is_late(node, climate) || stranded);
     if (late) note_lateness(node, stranded, now, pace);
     const bool slow =
-        late || now < node.starved_until || (node.standing != Standing::present && now - node.late_at < hold(node, climate));
+        late || (node.standing != Standing::present && now - node.late_at < hold(node, climate));
     if (slow) node.slow_at = now;
-    const Standing standing = slow ? Standing::slow : Standing::present;
+    node.is_held = slow;
+    const Standing standing = slow || node.is_starved ? Standing::slow : Standing::present;
     if (standing == node.standing) continue;
     const char* reason = was_absent ? "it has been heard again" : "it is punctual again";
-    if (slow) reason = stranded ? "it cannot store its chunks" : late ? "it is kept from its processors" : "it is starved";
+    if (node.is_starved) reason = "it gets far less of its processors than the others";
+    if (slow) reason = stranded ? "it cannot store its chunks" : "it is kept from its processors";
     verdicts.push_back({id, standing, reason});
   }
 
@@ -204,6 +196,7 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
     Node& node = nodes_[verdict.node];
     node.standing = verdict.standing;
     if (verdict.standing != Standing::absent) continue;
+    node.is_held = false;
     node.absences.add(now);
     node.back_since.reset();
   }

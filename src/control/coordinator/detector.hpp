@@ -30,7 +30,8 @@ class Detector {
   void heard(NodeId node, NodeId relay, Duration round, Lateness lateness, Duration now, const Pace& pace);
   // Whether it finds no two disks for its chunks, though the cluster has them. It is then a poor home.
   void stranded(NodeId node, bool is_stranded, Duration now);
-  void efficient(NodeId node, float efficiency) { nodes_.at(node).efficiency = efficiency; }
+  // As Starvation finds. It is then slow, but that alone is no lateness, so its homes stay.
+  void starved(NodeId node, bool is_starved) { nodes_.at(node).is_starved = is_starved; }
   // The witness cannot reach it. Returns whether that is the first word of a refusal since it was last heard.
   bool accused(NodeId node, NodeId witness, bool refuses, Duration now);
 
@@ -61,9 +62,8 @@ class Detector {
     std::map<NodeId, Duration> refused, unreached;  // by whom, and when they last said so
     Duration late_since{}, late_at{}, slow_at{};
     std::uint32_t relapses = 0;  // into slowness, in a row
-    bool was_stranded = false;
-    float efficiency = 0;
-    Duration starved_until{};
+    bool was_stranded = false, is_starved = false;
+    bool is_held = false;  // slow for having been late or stranded
     Record absences;
   };
   struct Climate {

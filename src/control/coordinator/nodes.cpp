@@ -193,7 +193,6 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   detector_.heard(node, relay, report.round, report.lateness, now, pace_);
   const bool cannot_store = std::ranges::any_of(
       report.store_troubles, [](const auto& each) { return each.second.kind == Error::Kind::unavailable; });
-  detector_.efficient(node, report.time_spent.efficiency);
   detector_.stranded(node, cannot_store && trouble().empty(), now);
   for (const auto& [other, accusation] : report.accused) {
     if (!view().alive(other) || view().members[other].incarnation != accusation.incarnation) continue;
@@ -230,6 +229,8 @@ bool Nodes::on_inventory(const Report& report) {
 }
 
 bool Nodes::judge() {
+  starvation_.review(view(), facts_, watch_.now());
+  for (NodeId node = 0; node < facts_.size(); ++node) detector_.starved(node, starvation_.is_starved(node));
   const auto verdicts = detector_.judge(self_, watch_.now(), pace_);
   for (NodeId node = 0; node < facts_.size(); ++node) facts_[node].late_for = detector_.late_for(node);
   pace_.slack = detector_.slack();

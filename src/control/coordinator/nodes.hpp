@@ -8,6 +8,7 @@
 #include "control/coordinator/detector.hpp"
 #include "control/coordinator/homes.hpp"
 #include "control/coordinator/roster.hpp"
+#include "control/coordinator/starvation.hpp"
 #include "control/links.hpp"
 
 namespace tidewright::control {
@@ -102,6 +103,7 @@ class Nodes {
   NodeId self_;
   Editor editor_;
   Detector detector_;
+  Starvation starvation_;
   Pace pace_;
 
   std::vector<Line> lines_;  // by NodeId, like facts_

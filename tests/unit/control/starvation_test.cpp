@@ -23,8 +23,64 @@ TEST(HomeWeights, OnlyAMachineFarBelowTheOthersGetsFewerHomes) {
   EXPECT_EQ(std::ranges::count(weights, 1), 15);
 }
 
-TEST(HomeWeights, AtMostAnEighthOfTheNodesAreSpared) {
+TEST(HomeWeights, AtMostASixthOfTheNodesAreSpared) {
   EXPECT_EQ(std::ranges::count(weights_with(std::vector(6, 0.2F)), 1), 14);
+}
+
+struct Machines {
+  Machines() {
+    view.members.resize(nodes.size(), {.standing = membership::Standing::present});
+    for (NodeFacts& node : nodes) node.status.time_spent.efficiency = 0.8F;
+  }
+
+  // Those that are not starved step meanwhile. Returns the others.
+  std::vector<NodeId> after(std::chrono::seconds time) {
+    for (const Duration end = now + time; now < end; now += 200ms) {
+      for (NodeId node = 0; node < nodes.size(); ++node)
+        if (!starvation.is_starved(node) && has_work) nodes[node].status.time_spent.stepping += 0.1;
+      starvation.review(view, nodes, now);
+    }
+    std::vector<NodeId> starved;
+    for (NodeId node = 0; node < nodes.size(); ++node)
+      if (starvation.is_starved(node)) starved.push_back(node);
+    return starved;
+  }
+  void set(NodeId node, float efficiency) { nodes[node].status.time_spent.efficiency = efficiency; }
+
+  std::vector<NodeFacts> nodes{12};
+  membership::View view;
+  Starvation starvation;
+  Duration now{};
+  bool has_work = true;
+};
+
+using Ids = std::vector<NodeId>;
+
+TEST(Starvation, AStarvedMachineIsTriedAgainEverMoreSeldom) {
+  Machines machines;
+  machines.set(3, 0.3F);
+  machines.set(4, 0.5F);
+  EXPECT_EQ(machines.after(2s), Ids{3});
+  EXPECT_EQ(machines.after(18s), Ids{3});
+  EXPECT_EQ(machines.after(1s), Ids{});
+  EXPECT_EQ(machines.after(2s), Ids{3});
+  EXPECT_EQ(machines.after(37s), Ids{3});
+  machines.has_work = false;
+  EXPECT_EQ(machines.after(300s), Ids{}) << "an old efficiency is no evidence";
+}
+
+TEST(Starvation, WorseMachinesTakeThePlacesOfEarlierOnes) {
+  Machines machines;
+  for (const NodeId node : {1, 2, 3}) machines.set(node, 0.3F + 0.01F * static_cast<float>(node));
+  EXPECT_EQ(machines.after(2s), (Ids{1, 2}));
+  machines.set(7, 0.1F);
+  EXPECT_EQ(machines.after(1s), (Ids{1, 7}));
+}
+
+TEST(Starvation, MachinesThatAllSufferAreNotStarved) {
+  Machines machines;
+  for (NodeId node = 0; node < 12; ++node) machines.set(node, 0.2F);
+  EXPECT_EQ(machines.after(5s), Ids{});
 }
 
 }  // namespace
