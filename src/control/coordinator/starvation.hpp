@@ -10,8 +10,8 @@ namespace tidewright::control {
 // By NodeId: how much of its share of homes each should have. It is 1 for all but a few.
 std::vector<double> home_weights(const membership::View& view, std::span<const NodeFacts> nodes);
 
-// The few nodes that a pool is faster without. Only stepping shows whether one has recovered, so each is
-// tried again after a while, which grows as long as it fails.
+// The few nodes that a pool is faster without: their tasks are starved, or their event loop alone is full.
+// Only work shows whether one has recovered, so each is tried again after a while, which grows as it fails.
 class Starvation {
  public:
   void review(const membership::View& view, std::span<const NodeFacts> nodes, Duration now);
@@ -20,10 +20,17 @@ class Starvation {
  private:
   struct Node {
     std::uint64_t incarnation = 0;
+    job::TimeSpent spent;  // as last reported
+    double loop_share = 0;  // of its time, lately
+    double tried_s = 0;     // of each thread's stepping, since its return
+    double pace = 1;        // against the median, when it was found starved
     std::optional<Duration> until;
-    Duration hold{};                // the last; it is forgotten once the node has long been sound
-    double stepping_at_return = 0;  // seconds of each thread
+    Duration hold{};  // the last
+
+    void note(const job::TimeSpent& now, unsigned threads);
   };
+
+  void hold(Node& node, double pace, std::size_t held_max, Duration now);
 
   std::vector<Node> nodes_;
 };
