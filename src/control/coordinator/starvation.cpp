@@ -19,7 +19,7 @@ constexpr double worse_pace = 0.8;  // of a held node's, to take its place
 
 // The nodes whose efficiency is known, least first, each with its part of the median's.
 std::vector<std::pair<double, NodeId>> by_efficiency(const membership::View& view,
-                                                       std::span<const NodeFacts> nodes) {
+                                                     std::span<const NodeFacts> nodes) {
   std::vector<std::pair<double, NodeId>> measured;
   for (NodeId node = 0; node < nodes.size(); ++node)
     if (const double efficiency = nodes[node].status.time_spent.efficiency;
@@ -82,7 +82,9 @@ void Starvation::review(const membership::View& view, std::span<const NodeFacts>
   const auto efficiencies = by_efficiency(view, nodes);
   for (const auto& [part, id] : efficiencies) {
     Node& node = nodes_[id];
-    const double pace = std::min(part, node.loop_share > full_loop_share ? *median / node.loop_share : 1);
+    // A sound machine's loop is full only of hot wind, which would fill its heir's as well.
+    const bool is_swamped = node.loop_share > full_loop_share && part < sound;
+    const double pace = std::min(part, is_swamped ? *median / node.loop_share : 1);
     if (!node.until && node.tried_s >= telling_s && pace < starved)
       hold(node, pace, efficiencies.size() / nodes_per_starved_min, now);
   }

@@ -20,7 +20,7 @@ class Starvation {
  private:
   struct Node {
     std::uint64_t incarnation = 0;
-    job::TimeSpent spent;  // as last reported
+    job::TimeSpent spent;   // as last reported
     double loop_share = 0;  // of its time, lately
     double tried_s = 0;     // of each thread's stepping, since its return
     double pace = 1;        // against the median, when it was found starved

@@ -29,15 +29,20 @@ TEST(HomeWeights, AtMostASixthOfTheNodesAreSpared) {
 
 struct Machines {
   Machines() {
-    view.members.resize(nodes.size(), {.standing = membership::Standing::present});
+    view.members.resize(nodes.size(), {.threads = 2, .standing = membership::Standing::present});
     for (NodeFacts& node : nodes) node.status.time_spent.efficiency = 0.8F;
   }
 
   // Those that are not starved step meanwhile. Returns the others.
-  std::vector<NodeId> after(std::chrono::seconds time) {
+  std::vector<NodeId> after(Duration time) {
     for (const Duration end = now + time; now < end; now += 200ms) {
-      for (NodeId node = 0; node < nodes.size(); ++node)
-        if (!starvation.is_starved(node) && has_work) nodes[node].status.time_spent.stepping += 0.1;
+      for (NodeId node = 0; node < nodes.size(); ++node) {
+        job::TimeSpent& spent = nodes[node].status.time_spent;
+        const double work = !starvation.is_starved(node) && has_work ? 0.2 : 0;
+        spent.stepping += work;
+        spent.messaging += work * (std::ranges::count(swamped, node) > 0 ? 0.95 : 0.3);
+        spent.idle = 2 * platform::seconds(now + 200ms) - spent.busy();
+      }
       starvation.review(view, nodes, now);
     }
     std::vector<NodeId> starved;
@@ -52,6 +57,7 @@ struct Machines {
   Starvation starvation;
   Duration now{};
   bool has_work = true;
+  std::vector<NodeId> swamped;
 };
 
 using Ids = std::vector<NodeId>;
@@ -61,10 +67,12 @@ TEST(Starvation, AStarvedMachineIsTriedAgainEverMoreSeldom) {
   machines.set(3, 0.3F);
   machines.set(4, 0.5F);
   EXPECT_EQ(machines.after(2s), Ids{3});
-  EXPECT_EQ(machines.after(18s), Ids{3});
-  EXPECT_EQ(machines.after(1s), Ids{});
+  EXPECT_EQ(machines.after(28s), Ids{3});
+  EXPECT_EQ(machines.after(400ms), Ids{});
   EXPECT_EQ(machines.after(2s), Ids{3});
-  EXPECT_EQ(machines.after(37s), Ids{3});
+  machines.set(3, 0.8F);
+  EXPECT_EQ(machines.after(45s), Ids{3});
+  machines.set(3, 0.3F);
   machines.has_work = false;
   EXPECT_EQ(machines.after(300s), Ids{}) << "an old efficiency is no evidence";
 }
@@ -75,6 +83,13 @@ TEST(Starvation, WorseMachinesTakeThePlacesOfEarlierOnes) {
   EXPECT_EQ(machines.after(2s), (Ids{1, 2}));
   machines.set(7, 0.1F);
   EXPECT_EQ(machines.after(1s), (Ids{1, 7}));
+}
+
+TEST(Starvation, AFullLoopCountsOnlyAgainstAWeakMachine) {
+  Machines machines;
+  machines.swamped = {5, 6};
+  machines.set(6, 0.6F);
+  EXPECT_EQ(machines.after(5s), Ids{6});
 }
 
 TEST(Starvation, MachinesThatAllSufferAreNotStarved) {
