@@ -111,6 +111,7 @@ double Router::round_us() const {
 // Its neighbours in the tree, who have some of its wind. If every home kept its own part, all would load it.
 NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
   const std::span<const NodeId> nodes = tree_of(member).nodes;
+  if (nodes.empty()) return self_;  // nothing is shed
   const std::size_t count = std::min<std::size_t>(stand_ins, nodes.size());
   const std::size_t place = std::ranges::find(nodes, lost) - nodes.begin();
   const std::size_t first = std::min(place - std::min(place, count / 2), nodes.size() - count);

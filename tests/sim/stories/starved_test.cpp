@@ -62,9 +62,8 @@ TEST(Starved, AnyMachineMayBeLostWhileItsWorkMoves) {
   for (std::size_t lost = 0; lost < 12; ++lost) {
     Record record;
     EXPECT_SOUND(tell(on_files(), [&](const Stage& stage) {
-      stage.world.after(1s, [&, stage] {
-        record.watch(stage, [=] { stage.cluster.machine(lost).lose_power(); });
-      });
+      stage.world.after(
+          1s, [&, stage] { record.watch(stage, [=] { stage.cluster.machine(lost).lose_power(); }); });
     }));
     EXPECT_TRUE(record.slow_at) << lost;
   }
