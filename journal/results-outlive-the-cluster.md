@@ -23,6 +23,8 @@ A file's name says which chunks it has, and its size. So a listing tells what is
 
 A manifest for each job would have been simpler, but a job's folder that is lost whole would then not be missed. It lists failed jobs too, for the same reason.
 
+An independent review deleted a job during its back-up, and the next `backup` exited 0 beside its unfinished folder. It now checks the folders of jobs that it does not copy, so it also exits 1 while another is still writing there.
+
 A repeat does not reread what is there, so a flipped bit is found only by `restore`, which names the file.
 
 ## Zarr in a bucket

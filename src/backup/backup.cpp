@@ -74,20 +74,31 @@ Result<std::optional<std::uint64_t>> back_up_job(client::Client& client, Workfor
   return added;
 }
 
+// For the folder of a job that is not being backed up, and may be in no cluster any more.
+Result<> check_whole(const Place& place, const std::string& folder) {
+  const Result<Entry> entry = read_entry(place, folder);
+  TW_TRY(entry);
+  const auto files = place.inside(folder).files();
+  TW_TRY(files);
+  for (const Shards& all : {entry->results(), entry->seeds()}) {
+    if (!Packs(*files, all).lacking_shards().empty())
+      return failure(place.path_of(folder) + " is unfinished, or some of its files are missing or cut short");
+  }
+  return {};
+}
+
 // It lists the jobs that have failed too, so that a restore misses them.
-Result<> renew_manifest(const Place& place, Manifest manifest) {
-  const auto folders = job_folders_in(place);
-  TW_TRY(folders);
+Result<> renew_manifest(const Place& place, const std::vector<std::string>& folders, Manifest manifest) {
   const auto earlier = read_manifest(place);
   TW_TRY(earlier);
   for (const auto& [folder, name] : earlier->value_or(Manifest())) {
-    if (std::ranges::count(*folders, folder) > 0)
+    if (std::ranges::count(folders, folder) > 0)
       manifest.try_emplace(folder, name);
     else if (!manifest.contains(folder))
       fmt::print(stderr, "tidewright: warning: {} is gone, so the back-up no longer lists it\n",
                  place.path_of(folder));
   }
-  for (const std::string& folder : *folders) manifest.try_emplace(folder);
+  for (const std::string& folder : folders) manifest.try_emplace(folder);
   return *earlier == manifest ? Result<>() : write_manifest(place, manifest);
 }
 
@@ -149,7 +160,15 @@ Result<> back_up(client::Client& client, const Place& place, const std::set<JobI
     const auto added = back_up_job(client, workforce, place, done);
     added ? tell({done.id, done.name, *added, done.id}) : problems.note(done.id, added.error().message);
   }
-  TW_TRY(renew_manifest(place, std::move(manifest)));
+  const auto folders = job_folders_in(place);
+  TW_TRY(folders);
+  for (const std::string& folder : *folders) {
+    if (const Result<> whole = manifest.contains(folder) ? Result<>() : check_whole(place, folder); !whole)
+      problems.note(
+          *job_named_by(folder),
+          whole.error().message + "; back that job up again, or if no cluster has it, remove its folder");
+  }
+  TW_TRY(renew_manifest(place, *folders, std::move(manifest)));
   TW_TRY(problems.verdict("not backed up whole; run this again, and it copies only what is lacking"));
   if (doubt.empty()) return {};
   return unavailable("the cluster may have done jobs that it did not list, so run this again: " + doubt);

@@ -188,6 +188,18 @@ def test_each_file_is_missed_and_no_damaged_job_is_done(cluster: Cluster, start_
     assert "data folders" in new("backup", new.folder, expect=2).stderr
 
 
+def test_no_back_up_succeeds_beside_an_unfinished_job(cluster: Cluster, tmp_path: Path) -> None:
+    gone, other = (cluster.trace(write_job(tmp_path, **SMALL)) for _ in range(2))
+    cluster("backup", place := tmp_path / "saved", gone)
+    (lost := next(place.glob("*/*.results"))).unlink()
+    cluster("delete", gone)
+    said = cluster("backup", place, other, expect=1)
+    assert f"{lost.parent} is unfinished" in said.stderr and other in said.stdout
+    shutil.rmtree(lost.parent)
+    assert "no longer lists it" in cluster("backup", place, other).stderr
+    assert cluster("restore", place).stdout.count("\n") == 1
+
+
 def test_a_real_bucket(start_cluster: Any, tmp_path: Path) -> None:
     with stores.seaweedfs(tmp_path / "s3") as bucket:
         old, new = start_cluster(2, env=bucket.env), start_cluster(2, env=bucket.env)
