@@ -6,10 +6,10 @@
 namespace tidewright::supply {
 namespace {
 
-constexpr std::size_t eras_max = 128, eras_tried_max = 16, nodes_asked_max = 3;
+constexpr std::size_t eras_max = 128, eras_tried_max = 32, nodes_asked_max = 3;
 // By then this node has the particles that the change brought it. Others are seldom further ahead of those.
 constexpr platform::Duration settling = std::chrono::seconds(1);
-constexpr std::int64_t snapshots_ahead = 8;
+constexpr std::int64_t snapshots_ahead = 16;
 constexpr platform::Duration era_life = std::chrono::minutes(1);
 
 bool are_same(const job::Ownership& one, const job::Ownership& other) {
