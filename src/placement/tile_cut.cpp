@@ -110,7 +110,6 @@ void TileCutter::deal_tiles(const job::Cut& before, const std::map<NodeId, doubl
   if (static_cast<double>(shares_.size()) < stepping_share_min * static_cast<double>(staying)) return;
   if (beginners.empty() && windows_left_ >= windows_worth_a_move)
     cut.movable = relieve_owners(bricks, shares_, unlisted, cut.movable);
-  if (shares_wind_) beginners.clear();
   for (const std::uint32_t member : beginners)
     deal_in_runs(std::ranges::equal_range(bricks, member, {}, &OwnedBrick::member), shares_,
                  parts_in_span(cut.trees.at(member).owners));
@@ -164,11 +163,11 @@ std::optional<TileCutter::Proposal> TileCutter::propose(const job::Cut& before, 
     next.moves_members |= !stays;
     job::Ownership& owners = next.cut.trees[member].owners;
     owners = {pool_.seats, span};
-    if (stays) owners.dealt = before.trees.at(member).owners.dealt;
+    if (stays && !shares_wind_) owners.dealt = before.trees.at(member).owners.dealt;
     list_bricks(member, owners, bricks, costs_now);
     for (const auto& [node, stepping] : work_.at(member).unlisted) unlisted[node] += stepping;
   }
-  deal_tiles(before, unlisted, bricks, next.cut);
+  if (!shares_wind_) deal_tiles(before, unlisted, bricks, next.cut);
   for (const auto& [node, stepping] : unlisted) costs_now[node] += stepping;
   for (const auto [node, threads] : shares_)
     next.cost_now_s = std::max(next.cost_now_s, costs_now[node] / threads);
