@@ -522,6 +522,14 @@ job::ClusterShape Desk::shape() const {
     shape.all_particle_memory_bytes +=
         member.particle_memory_bytes > 0 ? member.particle_memory_bytes : shape.particle_memory_bytes;
   }
+  // A job's tiles and pools follow the number of nodes, so one more or less could leave all disk caches cold.
+  const membership::View& view = nodes_.view();
+  const auto [fewer, more] = std::minmax({shape.nodes, view.seats.dealt});
+  if (fewer >= 3 && 3 * (more - fewer) <= view.seats.dealt &&
+      std::ranges::any_of(view.members, &membership::Member::has_disk_cache)) {
+    shape.threads = std::uint64_t{shape.threads} * view.seats.dealt / shape.nodes;
+    shape.nodes = view.seats.dealt;
+  }
   return shape;
 }
 
