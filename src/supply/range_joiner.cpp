@@ -86,8 +86,11 @@ bool RangeJoiner::serve(const Waiting& waiting) {
 
 void RangeJoiner::begin_requests(Job& job) {
   const StoreGauge gauge = job.shelf->line.gauge();
-  const std::uint64_t block_bytes = std::bit_floor(std::clamp<std::uint64_t>(
-      gauge.request_bytes(), 1, std::clamp<std::uint64_t>(bytes_max_ / 8, 1, region_bytes)));
+  // A few askers may have taken a stall for a limit. The others would then read the rest of a block
+  // themselves.
+  const std::uint64_t worth = gauge.limits_requests(platform_.clock.now()) ? gauge.request_bytes() : 0;
+  const std::uint64_t block_bytes =
+      std::bit_floor(std::max<std::uint64_t>(std::min({worth, bytes_max_ / 8, region_bytes}), 1));
   for (const Waiting& waiting : job.waiting) {
     if (job.requests >= gauge.window() || (job.requests > 0 && reading_bytes_ >= bytes_max_ / 2)) break;
     begin_request(job, waiting, block_bytes);

@@ -40,10 +40,11 @@ void StoreGauge::note(const platform::Toll& toll, platform::Instant now) {
   }
   const bool is_pressed = toll.is_refused || late_replies_ > 0;
   if (toll.is_refused ? refused_ > refused_share_max
-                      : late_replies_ == late_replies_min && now - late_since_ >= late_for_min)
+                      : late_replies_ == late_replies_min && now - late_since_ >= late_for_min) {
+    if (!limits_requests(now)) window_ = window_min;
     limited_until_ = now + limited_for;
-  if (limits_requests(now))
-    window_ = std::clamp(window_ + (is_pressed ? -window_loss : window_gain), window_min, window_max);
+  }
+  window_ = std::clamp(window_ + (is_pressed ? -window_loss : window_gain), window_min, window_max);
   if (!is_pressed) widen_first_window(1);
 }
 

@@ -39,6 +39,7 @@ struct RangeJoinerTest : testing::Test, RangeAskers {
     const platform::Platform platform = machine.start().platform();
     shelf = std::make_shared<Shelf>(1, files.job(), platform);
     shelf->line.note({false, 50ms, 1ms, MiB});
+    for (int n = 0; n < 4; ++n) shelf->line.note({true});
     joiner.emplace(platform, *this);
   }
 
@@ -88,6 +89,14 @@ TEST_F(RangeJoinerTest, RangesThatComeApartCostOneRequestForEachRegion) {
   EXPECT_EQ(std::tuple(store->requests, store->bytes, refusals), std::tuple(3, object.bytes, 0));
   world.run_for(40s);
   EXPECT_EQ(joiner->bytes(), 0);
+}
+
+TEST_F(RangeJoinerTest, ANodeThatSeesNoLimitReadsOnlyWhatItIsAskedFor) {
+  world.run_for(2min);
+  joiner->set_bytes_max(64 * MiB);
+  joiner->on_ask(0, {1, 0, object, false, {open[0] = {0, 5, 7}}}, shelf);
+  world.run_for(1s);
+  EXPECT_EQ(std::tuple(store->bytes, refusals, open.size()), std::tuple(7, 0, 0));
 }
 
 TEST_F(RangeJoinerTest, WithLittleMemoryNothingIsReadMoreThanTwice) {

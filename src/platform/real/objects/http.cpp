@@ -331,8 +331,10 @@ class Http::Exchange {
     if (code_ != CURLE_OK && transfer_.is_barred)
       response.broken = fmt::format("a redirect is not followed, as {}", to_a_metadata_service);
     response.retry_after = std::chrono::seconds(number_of(CURLINFO_RETRY_AFTER));
-    // libcurl's time before the transfer may be taken after the request has gone, if this thread is kept waiting.
-    const curl_off_t connected = std::max(number_of(CURLINFO_CONNECT_TIME_T), number_of(CURLINFO_APPCONNECT_TIME_T));
+    // libcurl's time before the transfer may be taken after the request has gone, if this thread is kept
+    // waiting.
+    const curl_off_t connected =
+        std::max(number_of(CURLINFO_CONNECT_TIME_T), number_of(CURLINFO_APPCONNECT_TIME_T));
     response.took = std::chrono::microseconds(number_of(CURLINFO_TOTAL_TIME_T) - connected);
     response.wait = std::chrono::microseconds(number_of(CURLINFO_STARTTRANSFER_TIME_T) - connected);
     response.timed_out = code_ == CURLE_OPERATION_TIMEDOUT;
