@@ -162,6 +162,14 @@ def test_a_file_that_is_being_restored_behind_a_server_pauses_the_job(cluster, w
     assert cluster.wait(job_id)["digest"] == winds[2].digest
 
 
+def test_every_format_keeps_its_bits_while_half_of_the_requests_are_refused(start_cluster, winds, server):
+    _, job, reference = winds
+    cluster = start_cluster(3)
+    server.fault = itertools.cycle([None, 503]).__next__
+    for pattern in ("plain/{0,1,2,3}.nc", "all.nc", "all.zarr", "all.grib"):
+        assert cluster.wait(cluster.submit(job, *at(f"{server.url}/{pattern}")))["digest"] == reference.digest
+
+
 def test_the_disk_cache_serves_later_jobs_and_outlives_a_restart(start_cluster, winds, server):
     _, job, reference = winds
     cluster = start_cluster(3, cache_disk="16MiB")
