@@ -60,6 +60,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [Reading each wind file once](reading-files-once.md)
 - [One supply for all jobs](one-supply-for-all-jobs.md)
 - [Stores block, and the disk cache keeps ranges](stores-and-the-disk-cache.md)
+- [Requests are sized by what a store charges](what-a-store-charges.md)
+- [Wind is read once, though its reader changes](former-readers.md)
 - [`submit` asks once for each file, and remembers only what it can prove](what-submit-asks.md)
 - [Cloud archives: libcurl and the clouds' own programs, and no address of our own](cloud-archives.md)
 - [One path for every format, and the size of a slab](one-path-for-every-format.md)
