@@ -208,10 +208,15 @@ void cut_to_run(const Request& request, field::Description& field) {
   const auto run =
       span_of_run(request, {times.front(), times.back()}, *field::calendar_named(field.calendar));
   if (!run || (!request.end && request.runtime == 0)) return;
+  auto [early, late] = *run;
+  for (const field::Variable& variable : field.variables) {
+    early = std::min(early, (*run)[0] - variable.lag.value_or(0));
+    late = std::max(late, (*run)[1] - variable.lag.value_or(0));
+  }
   const auto first = static_cast<std::uint32_t>(
-      std::max<std::ptrdiff_t>(std::ranges::upper_bound(times, (*run)[0]) - times.begin() - 2, 0));
+      std::max<std::ptrdiff_t>(std::ranges::upper_bound(times, early) - times.begin() - 2, 0));
   const auto end = static_cast<std::uint32_t>(
-      std::min(std::ranges::lower_bound(times, (*run)[1]) - times.begin() + 2, std::ssize(times)));
+      std::min(std::ranges::lower_bound(times, late) - times.begin() + 2, std::ssize(times)));
   for (field::Files::Member& member : field.files.members) {
     for (std::vector<field::Stretch>& stretches : member) {
       std::erase_if(stretches, [&](const field::Stretch& each) { return each.first_snapshot >= end; });
@@ -222,6 +227,9 @@ void cut_to_run(const Request& request, field::Description& field) {
       for (field::Stretch& stretch : stretches) stretch.first_snapshot -= first;
     }
   }
+  for (field::Variable& variable : field.variables)
+    if (auto& periods = variable.periods; periods && periods->size() > 1)
+      periods = std::vector(periods->begin() + first, periods->begin() + end);
   times = {times.begin() + first, times.begin() + end};
 }
 

@@ -304,6 +304,24 @@ def test_beyond_a_cut_field_the_wind_is_that_at_its_edge(archive):
     assert Reference(archive.job("", 10, 12, **far)).digest == archive.digest_of_whole(10, 12, **far) == digest
 
 
+@pytest.mark.parametrize("lag_h", [-3, 3])
+def test_a_cut_field_keeps_what_a_mean_of_other_times_needs(tmp_path, lag_h):
+    winds = flat_winds(hours=range(20))
+    write(tmp_path / "wind.nc", winds)
+    means = replace(winds, values={"s": winds.values["u"]}, units=winds.units | {"s": "K"})
+    with edit(write(tmp_path / "means.nc", means)) as file:
+        file.createDimension("two", 2)
+        file["time"][:] += 3600 * lag_h + 1800
+        file.createVariable("bounds", "f8", ("time", "two"))[:] = file["time"][:][:, None] + [-3600, 0]
+        file["time"].bounds, file["s"].cell_methods = "bounds", "time: mean"
+    physics = READS_FAR_AHEAD.replace("wind(p.position, p.time + 40 * 3600)[0]", 'scalar("s", p.position, p.time)')
+    whole, cut = (
+        Reference(write_job(tmp_path, winds, 8, 11, physics, scalars=["s"], cut_to_run=is_cut)).digest
+        for is_cut in (False, True)
+    )
+    assert cut == whole
+
+
 def test_a_file_that_was_not_opened_is_still_an_input(archive):
     before = (archive.folder / "wind/w70.nc").read_bytes()
     tidewright("reference", archive.job("", 10, 12), "-o", archive.folder / "wind/w70.nc", "--overwrite", expect=2)

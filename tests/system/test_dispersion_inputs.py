@@ -93,6 +93,13 @@ def test_a_sums_bounds_give_its_period(tmp_path):
     assert millimetres(rained(tmp_path, ds)) == pytest.approx([0, 2, 1], abs=1e-5)
 
 
+def test_a_field_that_is_cut_to_the_run_keeps_each_snapshots_period(tmp_path):
+    ds = air(range(-4, 4), tp=([9, 9, 9, 9, 0, 1, 4, 2], "mm", {"cell_methods": "time: sum"}))
+    ds["time_bnds"] = (("time", "two"), ds.time.values[:, None] + [[-n, 0] for n in (1, 1, 1, 1, 1, 1, 2, 1)])
+    for is_cut in (False, True):
+        assert millimetres(rained(tmp_path, ds, cut_to_run=is_cut)) == pytest.approx([1, 3, 2], abs=1e-5)
+
+
 def test_periods_that_cannot_be_right(tmp_path):
     ds = air([0, 1, 2, 3], tp=([0, 5, 1, 0], "mm"))
     assert "overlap" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "3h"}), expect=2).stderr
