@@ -2,6 +2,7 @@ add_subdirectory(world)
 add_subdirectory(cluster)
 add_subdirectory(trial)
 add_subdirectory(scale)
+add_subdirectory(control)
 
 add_executable(tidewright-sim main.cpp sweep.cpp)
 target_link_libraries(tidewright-sim PRIVATE tw_simtrial tw_simscale)
