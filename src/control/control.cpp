@@ -139,9 +139,13 @@ class Control::Parts final : public platform::Network::Receiver {
     // No crowd explains a coordinator that is silent and refuses connections too.
     const bool is_dead = refuses(lead_address_) && now - acknowledged_at_ > 5 * pace.beat();
     if (is_dead) pace = {pace.nodes, pace.busy, std::min(pace.slack, slack_max)};
+    // To watch the vigil deposes nobody who keeps it. So where beats are long, that begins before any detour.
+    const bool is_overdue =
+        now - acknowledged_at_ > std::max<Duration>(1250ms, pace.beat() * 5 / 4) + pace.slack / 2;
     // A coordinator that has heard of a later one must find out which of them is void.
-    const bool discontented =
-        coordinator_ ? heard_.epoch > lead_epoch_ : unheard || beat_.yielding || refuses(lead_address_);
+    const bool discontented = coordinator_
+                                  ? heard_.epoch > lead_epoch_
+                                  : unheard || is_overdue || beat_.yielding || refuses(lead_address_);
     if (store_.is_checked()) election_->note_disk_checked();
     election_->tick(discontented, pace, is_dead ? 0s : strain_.value());
   }
@@ -268,7 +272,7 @@ class Control::Parts final : public platform::Network::Receiver {
     if (view().alive(id_) && recognised_ && own->serial > 0)
       election_->set_reached(beat_.reached, beat_.pace.nodes);
     pulse_sender_ = from;
-    worker_.acknowledge_inventory(recognised_ ? own->inventory : 0);
+    worker_.acknowledge_inventory(beat_, recognised_ ? own->inventory : 0);
     // A node that has crashed starts no job until the coordinator has had a report, which tells of that.
     const bool crashes_known = crashes_.empty() || own->serial > 0;
     if (recognised_ && introduced_ && crashes_known && bulletin_.version() == pulse.news.version) {

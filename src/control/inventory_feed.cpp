@@ -1,6 +1,7 @@
 #include "control/inventory_feed.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/arithmetic.hpp"
 
@@ -88,6 +89,34 @@ void InventoryFeed::release(const std::function<bool(InventoryDelta::Key)>& is_d
     }
 }
 
+void InventoryFeed::update_in_backlog(InventoryDelta::Key key, std::vector<store::Holding> holdings) {
+  const auto known = shards_.find(key);
+  if (holdings.empty() || (known != shards_.end() && known->second.change != 0))
+    return update(key, std::move(holdings));
+  untold_.erase(key);
+  if (known == shards_.end()) backlog_.push_back(key);
+  shards_[key].holdings = std::move(holdings);
+}
+
+void InventoryFeed::put_in_backlog(const std::function<bool(InventoryDelta::Key)>& may_wait) {
+  for (auto& [key, shard] : shards_) {
+    if (shard.change == 0 || shard.holdings.empty() || !may_wait(key)) continue;
+    by_change_.erase(std::exchange(shard.change, 0));
+    backlog_.push_back(key);
+  }
+  released_ = 0;
+}
+
+void InventoryFeed::release_backlog(std::size_t window) {
+  if (acknowledged_ >= last_released_) released_ = 0;
+  for (; !backlog_.empty() && released_ < window; backlog_.pop_front()) {
+    const auto shard = shards_.find(backlog_.front());
+    if (shard == shards_.end() || shard->second.change != 0) continue;
+    by_change_[last_released_ = shard->second.change = ++changes_] = shard->first;
+    ++released_;
+  }
+}
+
 void InventoryFeed::acknowledge(std::uint64_t change) {
   change = std::min(change, changes_);
   for (auto next = by_change_.upper_bound(acknowledged_);
@@ -103,7 +132,7 @@ void InventoryFeed::acknowledge(std::uint64_t change) {
 }
 
 InventoryDelta InventoryFeed::delta() const {
-  InventoryDelta delta{.base = acknowledged_, .next = changes_};
+  InventoryDelta delta{.base = acknowledged_, .next = changes_, .has_backlog = !backlog_.empty()};
   for (auto next = by_change_.upper_bound(acknowledged_); next != by_change_.end(); ++next) {
     if (delta.shards.size() == shards_per_delta_max || delta.holdings.size() >= holdings_per_delta_max) {
       delta.next = next->first - 1;

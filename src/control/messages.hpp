@@ -154,7 +154,7 @@ struct FetchList {
   void serialize(auto&) {}
 };
 
-// From a coordinator that awaits disks, by way of a node that has joined, to where those were last seen. A
+// From a coordinator that awaits disks, by way of one node for each few, to where those were last seen. A
 // node that runs there would otherwise look for the new registry only in its turn, which may take minutes.
 struct Summons {
   std::vector<std::string> addresses;  // none, once it has been relayed

@@ -111,15 +111,34 @@ void Worker::count_noted() {
   if (store_.has_noted_burials()) noted_as_of_ = buried_as_of_;
 }
 
+bool Worker::has_ended_here(JobId id) const {
+  const auto filed = store_.deeds().find(id);
+  return filed != store_.deeds().end() && filed->second.stamp.rank > store::Rank::finished &&
+         !started_.contains(id);
+}
+
+// A new coordinator needs the running jobs at once. All stored jobs at once would choke it, and its
+// successors.
+void Worker::acknowledge_inventory(const Beat& beat, std::uint64_t change) {
+  is_handing_over_ = !beat.informed && (is_handing_over_ || (reader_ != 0 && reader_ != beat.epoch));
+  feed_.acknowledge(change);
+  if (std::exchange(reader_, beat.epoch) == beat.epoch) return;
+  feed_.put_in_backlog(
+      [this](InventoryDelta::Key key) { return key.second != deed_shard && has_ended_here(key.first); });
+}
+
 // It follows every chunk, so its cost must not grow with what the node holds.
 void Worker::feed_chunks() {
   if (!std::exchange(has_fed_all_, true)) feed_.update(store_.readable());
+  const bool is_first_check = !std::exchange(was_checked_, was_checked_ || store_.is_checked());
   for (auto& [shard, holdings] : store_.take_changed()) {
     const auto job = started_.find(shard.first);
     const bool has_ended = job != started_.end() &&
                            std::ranges::count(holdings, job->second->legs(), &store::Holding::end_leg) > 0;
     last_leg_came_ |= has_ended;
-    if (!has_ended && turns_of(shard.first) > 1)
+    if (is_first_check && has_ended_here(shard.first))
+      feed_.update_in_backlog(shard, std::move(holdings));
+    else if (!has_ended && turns_of(shard.first) > 1)
       feed_.update_at_leisure(shard, std::move(holdings));
     else
       feed_.update(shard, std::move(holdings));
@@ -183,6 +202,12 @@ void Worker::describe_store(Report& report) {
   feed_chunks();
   const std::pair as_of{bulletin_.version(), store_.changes()};
   if (std::exchange(fed_as_of_, as_of) != as_of) feed_deeds();
+  // The coordinator reads so many in a quarter of a second. A successor gets a backlog of several rounds only
+  // once it has heard all nodes tell of the running jobs.
+  constexpr std::size_t backlog_shards_per_round = 1 << 17;
+  const std::size_t nodes = std::max<std::size_t>(bulletin_.view()->members.size(), 1);
+  const std::size_t window = std::min(backlog_shards_per_round / nodes, InventoryFeed::shards_per_delta_max);
+  if (!is_handing_over_ || feed_.backlog_size() <= window) feed_.release_backlog(window);
   report.inventory = feed_.delta();
   // Until it has all the news, it cannot tell which deletions are news to the coordinator.
   const bool has_all_news = bulletin_.is_whole() && epoch_of(bulletin_.version()) == report.epoch;

@@ -18,7 +18,8 @@ class Worker {
 
   // For a pulse whose news is in the bulletin, once the store and the tracer have its view.
   void obey(const Pulse& pulse, const Directive& directive);
-  void acknowledge_inventory(std::uint64_t change) { feed_.acknowledge(change); }
+  // For every pulse, and so before any report to the coordinator of a new epoch.
+  void acknowledge_inventory(const Beat& beat, std::uint64_t change);
   // Returns whether the coordinator should hear at once, because a shard's last leg, a new deed or a job's
   // end has arrived.
   bool on_store_change();
@@ -35,6 +36,7 @@ class Worker {
   void trace(ledger::TraceOrder order);
   void erase_deleted();
   void count_noted();
+  bool has_ended_here(JobId id) const;
   void feed_chunks();
   std::uint32_t turns_of(JobId id) const;
   void release_inventory(const Beat& beat);
@@ -58,10 +60,13 @@ class Worker {
   std::deque<Remembered> remembered_;  // oldest first
 
   InventoryFeed feed_;
+  Epoch reader_ = 0;              // of the feed
+  bool is_handing_over_ = false;  // to a reader that is not this process's first, and is not yet informed
   Duration last_round_{};
   std::pair<std::uint64_t, std::uint64_t> fed_as_of_;  // a version of the bulletin, and the store's changes
   std::map<JobId, store::Holding> deeds_fed_;
   bool has_fed_all_ = false;       // the store may be older than this
+  bool was_checked_ = false;       // the store, when the feed last had its changes
   bool last_leg_came_ = false;     // of a started job
   std::size_t endings_filed_ = 0;  // likewise
   std::size_t deeds_filed_ = 0;

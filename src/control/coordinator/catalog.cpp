@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t leftovers_at_once = 256;
 
+__uint128_t number_of(const job::Digest& digest) { return __uint128_t{digest.high} << 64 | digest.low; }
+
 }  // namespace
 
 Catalog::Catalog(std::uint32_t shards, std::uint32_t legs, std::uint32_t wanted)
@@ -82,6 +84,13 @@ Bytes Catalog::outcomes() const {
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard)
     all[shard] = store::outcome_of(shard, cover(shard).tally);
   return store::Outcomes::encode(all);
+}
+
+job::Digest Catalog::digest_before(std::uint32_t end_shard) const {
+  __uint128_t sum = totals_.digest;
+  for (std::uint32_t shard = end_shard; shard < shards_.size(); ++shard)
+    sum -= number_of(cover(shard).tally.digest);
+  return {static_cast<std::uint64_t>(sum), static_cast<std::uint64_t>(sum >> 64)};
 }
 
 std::optional<std::uint64_t> Catalog::outcome(std::uint32_t shard) const {
@@ -171,6 +180,7 @@ void Catalog::count(const Cover& cover, int sign) {
   totals_.legs_short += sign * std::int64_t{cover.legs_short};
   totals_.steps += sign * cover.tally.steps;
   totals_.bytes += sign * cover.tally.bytes;
+  totals_.digest += sign * number_of(cover.tally.digest);
   for (std::size_t i = 0; i < job::ending_count; ++i)
     totals_.endings[i] += sign * std::int64_t{cover.tally.endings[i]};
   Totals::Reach& reach = totals_.by_reached[cover.reached];

@@ -40,6 +40,7 @@ class Catalog {
       std::uint64_t shards = 0, finished = 0;
     };
     std::uint64_t legs_traced = 0, legs_short = 0, steps = 0, bytes = 0;
+    __uint128_t digest = 0;
     job::Endings endings{};
     std::map<std::uint32_t, Reach> by_reached;
     std::map<std::uint32_t, std::uint32_t> shards_by_legs_stored;  // twice, from the first leg on
@@ -73,6 +74,7 @@ class Catalog {
   // Whether every leg would have its copies, if they had to lie so far apart. It walks all the shards.
   bool is_spread(const membership::View& view, store::Spread spread) const;
   const Totals& totals() const { return totals_; }
+  job::Digest digest_before(std::uint32_t end_shard) const;  // it walks only the other shards
   // Together they make up the whole run.
   std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view,
                                  store::Spread spread) const;

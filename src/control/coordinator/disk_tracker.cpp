@@ -12,7 +12,7 @@ constexpr Duration struck_after = 10min;
 constexpr Duration between_lists_each_node = 1ms;
 constexpr Duration asked_again_after = 1s;
 constexpr Duration summoned_again_after = 3s;
-constexpr std::size_t named_max = 4, summoned_by_each_max = 32;
+constexpr std::size_t named_max = 4, summoned_by_each_max = 32, unjoined_summoners_max = 128;
 
 }  // namespace
 
@@ -190,11 +190,17 @@ void DiskTracker::summon() {
   // Those that are dead must not take the same turns every time.
   if (!addresses.empty())
     std::ranges::rotate(addresses, addresses.begin() + platform_.random() % addresses.size());
-  for (NodeId node = 0; node < census.nodes.size() && !addresses.empty(); ++node) {
-    if (!census.view.alive(node)) continue;
-    const auto first = addresses.end() - std::min(addresses.size(), summoned_by_each_max);
-    links_.send(census.view.members[node].address, Summons{{first, addresses.end()}});
-    addresses.erase(first, addresses.end());
+  const auto take_some = [&] {
+    Summons some{{addresses.end() - std::min(addresses.size(), summoned_by_each_max), addresses.end()}};
+    addresses.resize(addresses.size() - some.addresses.size());
+    return some;
+  };
+  for (NodeId node = 0; node < census.nodes.size() && !addresses.empty(); ++node)
+    if (census.view.alive(node)) links_.send(census.view.members[node].address, take_some());
+  // At first too few have joined, so some of those that are summoned pass it on.
+  for (std::size_t sent = 0; sent < unjoined_summoners_max && !addresses.empty(); ++sent) {
+    const Summons some = take_some();
+    links_.send(some.addresses.front(), some);
   }
 }
 

@@ -222,7 +222,8 @@ bool Nodes::on_inventory(const Report& report) {
   line.inventory = std::max(line.inventory, report.inventory.next);
   if (report.inventory.complete) {
     facts_[report.node].as_of = report.round;
-    facts_[report.node].status.ready = report.disk.checked;
+    facts_[report.node].status.ready = report.disk.checked && !report.inventory.has_backlog;
+    line.lacks_only_backlog = report.disk.checked && report.inventory.has_backlog;
     facts_[report.node].has_told_notes = report.disk.list.is_read;
   }
   return true;
@@ -361,7 +362,7 @@ std::uint32_t Nodes::with_sound_disks() const {
 
 bool Nodes::all_ready() const {
   for (NodeId node = 0; node < facts_.size(); ++node) {
-    if (view().alive(node) && !facts_[node].status.ready) return false;
+    if (view().alive(node) && !facts_[node].status.ready && !lines_[node].lacks_only_backlog) return false;
   }
   return true;
 }
@@ -370,7 +371,8 @@ bool Nodes::any_checking() const {
   const Duration now = watch_.now();
   for (NodeId node = 0; node < facts_.size(); ++node) {
     if (view().alive(node) && !facts_[node].status.ready &&
-        now - lines_[node].checking_since < checking_max && !facts_[node].steadiness.is_restless(now))
+        (lines_[node].lacks_only_backlog || now - lines_[node].checking_since < checking_max) &&
+        !facts_[node].steadiness.is_restless(now))
       return true;
   }
   return false;

@@ -61,7 +61,7 @@ class Nodes {
   void send(Relayed message);
 
   // Whether every living node has told all that it holds.
-  bool all_ready() const;
+  bool all_ready() const;  // but for the backlogs of their inventories
   // Whether one that joined lately has not. These two leave out those that keep coming and going.
   bool any_checking() const;
   Duration last_join_at() const { return last_join_at_; }
@@ -80,6 +80,7 @@ class Nodes {
     std::optional<Duration> disk_faulty_since;
     Duration disk_faulty_at{};
     std::uint64_t serial = 0, inventory = 0;
+    bool lacks_only_backlog = false;  // it is not ready, but has told of all that running jobs need
     std::uint64_t version_sent = 0;
     Duration version_sent_in{};                     // a round
     std::map<JobId, Duration> definitions_sent_in;  // rounds

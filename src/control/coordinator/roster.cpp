@@ -249,12 +249,15 @@ void Roster::admit(const Tenure::Entries& joins) {
   }
 }
 
-// Nodes that start together are numbered together, so that consecutive ids share a machine.
+// Nodes that start together are numbered together, so that consecutive ids share a machine. A trickle
+// does not keep a crowd waiting: running nodes find a new registry one at a time.
 bool Roster::newcomers_have_gathered(std::size_t newcomers) {
   const Duration now = watch_.now();
   if (newcomers_ == 0) first_came_at_ = now;
-  if (newcomers != newcomers_) last_came_at_ = now;
-  newcomers_ = newcomers;
+  if (newcomers < newcomers_ || newcomers > newcomers_ + newcomers_ / 16) {
+    last_came_at_ = now;
+    newcomers_ = newcomers;
+  }
   const Duration lull = 250ms + 2ms * static_cast<int>(std::min<std::size_t>(newcomers, 500));
   return newcomers > 0 && (now - last_came_at_ > lull || now - first_came_at_ > 15s);
 }

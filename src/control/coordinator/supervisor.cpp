@@ -168,12 +168,7 @@ bool Supervisor::take_stock(const Census& census) {
   return is_open() || state_ == JobState::repairing;
 }
 
-job::Digest Supervisor::digest() const {
-  job::Digest sum;
-  for (std::uint32_t shard = 0; shard < outline_.particle_shards(); ++shard)
-    sum += catalog_.cover(shard).tally.digest;
-  return sum;
-}
+job::Digest Supervisor::digest() const { return catalog_.digest_before(outline_.particle_shards()); }
 
 std::optional<std::uint64_t> Supervisor::sums() const {
   std::optional<std::uint64_t> all;
