@@ -24,6 +24,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Wind earns its room, crowds get short bricks, and stand-ins lost](wind-earns-its-room.md)
 - [Thirty nodes to a core](thirty-nodes-to-a-core.md), and [a thousand local nodes again](a-thousand-local-nodes.md)
 - [Shards take turns at telling that they have grown](inventories-in-turns.md)
+- [A new coordinator hears of stored jobs last](the-backlog-of-inventories.md)
 - [The scale model, after network threads](the-simulator-after-network-threads.md)
 - [Particles carry on, and lost work is redone by one rule](one-rule-for-lost-work.md)
 - [Members share the nodes by the work that they have left](members-share-the-nodes.md)
@@ -63,6 +64,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Requests are sized by what a store charges](what-a-store-charges.md)
 - [Wind is read once, though its reader changes](former-readers.md)
 - [`submit` asks once for each file, and remembers only what it can prove](what-submit-asks.md)
+- [`submit` presumes what nodes will check, and seeds go up together](what-submit-presumes.md)
 - [Cloud archives: libcurl and the clouds' own programs, and no address of our own](cloud-archives.md)
 - [One path for every format, and the size of a slab](one-path-for-every-format.md)
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)

@@ -68,7 +68,9 @@ Under a ground, each seed is held against each member's. That took a third of th
 Seeds are now sorted once by window and brick, members go side by side, and the usual form of a date is read directly. Ten members took 9.3 s of processor, and take 2.4, before the upload.
 The whole `submit` still took 4.7 and 8.3 s, with three nodes on the same cores and a busy disk. Its 70 pieces go up one at a time, and each waits for its syncs. That is next.
 
-## Still open
+## Still open, as of 0.15.0
+
+[The next page](what-submit-presumes.md) takes up GRIB, the seeds and short runs.
 
 - **GRIB** takes a request for each message: 39,000 for 96 files of 360 messages, in 11 s. The ensemble would need 12 million, so about an hour on these cores.
   Many files are open at once, so an index file would only spare the messages of other parameters. Each wind's own header must be read to check its grid and time. Two minutes need the nodes to scan.
