@@ -12,10 +12,10 @@ All figures are from three cores of a crowded machine, at a load of 60 to 90, wh
 | A nearby store; again | 3 | 12.5; 6.4 | 7.5; 3.7 | 25; 16 |
 | The slice for 72 hours, nearby, with `cut_to_run`; again | | 8.3 to 9.7 | 1.0; 0.65 | 19 to 22; 1.9 |
 | GRIB with indexes: 1 member; 10 | | | 12.6; 32 | 3; 19 |
-| GRIB, 40 members, from those two | 120 | An hour† | 98 | |
+| GRIB, 40 members | 120 | An hour† | 98 by those two; 124 in a whole run, with one core taken | 96 |
 | A million timed seeds, ten members | 3 | 3.5 to 3.6, in three | 2.1 to 2.9; and 3.1 to 4.1 while two of the cores were taken | 2.3; 1.3 |
 
-† From the last page, on another day's crowd. One whole run of the GRIB ensemble was stopped at 100 s, with 117,000 of its 124,000 requests made.
+† From the last page, on another day's crowd. An earlier whole run of the GRIB ensemble was stopped at 100 s, with 117,000 of its 124,000 requests made.
 
 ## GRIB
 
@@ -55,6 +55,8 @@ The manual lets a physics read at any time, and count the snapshots.
 | Let nodes open skipped files when they are needed | Over `http://` a pin costs the request that we meant to save, and nodes would need every key of `[field]`. |
 | Prove from the program that it stays within its step | Possible for Python, by following `time` and `dt` through its instructions. Not built. We saw no sound way for C++. |
 | **A key, `cut_to_run`, whose meaning does not depend on the files' names** | The field ends one snapshot beyond the run, as if the pattern had been narrowed. |
+
+An independent review found two wrong results in the first version: the cut kept the periods of rain and fluxes whole, and dropped snapshots that a lagging mean needed (5ac710aa).
 
 ## Seeds
 
