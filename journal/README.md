@@ -31,6 +31,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Sums that no order can change](sums-in-any-order.md)
 - [Each step is in a grid once, by marks that cancel](each-step-once.md)
 - [A loss is found by one roll call, and spoils only the sums that were lost](a-loss-in-one-wave.md)
+- [The cliff under churn was lost chunks, and too many open legs](the-cliff-under-churn.md)
 - [Tiles, crowds and the roll call: three contracts for the next data path](tiles-crowds-and-the-roll-call.md)
 - [The target job takes about 21 minutes, which is the time to read its files](the-target.md), and [its figures](the-target-as-simulated.md)
 

@@ -80,6 +80,8 @@ We did not measure the unconfirmed particles, the prompt echoes or the earlier r
 
 ## Left
 
+[A later entry](the-cliff-under-churn.md) finds the causes of the cliff, and makes the call one pool's.
+
 - **A lost home still loses its open legs, and that is the cliff.** At one loss in 1.5 s, each took about a tenth of all particles back to the start of their leg. A shard of 2,500 then needs some four rounds of 4 s to close a leg, by arithmetic, and its home lives for 25 s.
   Nodes would have to keep the results that they have sent until the chunk is stored. Rows that go home once for a leg make that cheap.
 - **Every loss takes a home of sums with it,** since each node has one. That part needs the lost node's sums of every unsealed leg, which may be six. Fewer parts, or a second copy of what is kept, would spare the legs that had been sent. We tried neither.

@@ -9,7 +9,7 @@
 
 **Cause.** When a reader died, its askers went at once to the next, and then read the file themselves. That is quicker than a dying node's word reaches the coordinator, let alone its successor.
 
-**Fix.** A node that has lost two readers within 5 s asks nobody for that job for 3 s. It does so once in 30 s at most. In 64 runs, five nodes or more were then left.
+**Fix.** A node that has lost two readers within 5 s asks nobody for that job for 3 s. It does so once in 30 s at most. In 64 runs, five nodes or more were then left. [Since 0.16.0](../the-cliff-under-churn.md) both must have been asked for the same part.
 
 **Cost.** If two nodes die together while they are being asked for wind, a job on files stands still for up to 3 s more.
 
