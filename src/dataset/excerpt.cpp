@@ -31,21 +31,28 @@ struct Beat {
   bool has_wind;
 };
 
+// The path with a 0 for each of its numbers, and those.
+std::pair<std::string, std::vector<double>> letters_and_numbers(const std::string& path) {
+  std::string letters;
+  std::vector<double> numbers;
+  for (const char sign : path) {
+    const bool is_digit = sign >= '0' && sign <= '9';
+    if (is_digit && letters.ends_with('0')) {
+      numbers.back() = 10 * numbers.back() + (sign - '0');
+      continue;
+    }
+    letters += is_digit ? '0' : sign;
+    if (is_digit) numbers.push_back(sign - '0');
+  }
+  return {std::move(letters), std::move(numbers)};
+}
+
 std::vector<Sequence> series_in(const Matches& all, std::size_t match) {
   std::map<std::string, std::size_t> by_letters;
   std::vector<Sequence> series;
   for (std::size_t file = 0; file < all[match].files.size(); ++file) {
-    std::string letters;
-    Name name{file};
-    for (const char sign : all[match].files[file].front()) {
-      const bool is_digit = sign >= '0' && sign <= '9';
-      if (is_digit && letters.ends_with('0')) {
-        name.numbers.back() = 10 * name.numbers.back() + (sign - '0');
-        continue;
-      }
-      letters += is_digit ? '0' : sign;
-      if (is_digit) name.numbers.push_back(sign - '0');
-    }
+    auto [letters, numbers] = letters_and_numbers(all[match].files[file].front());
+    Name name{file, std::move(numbers)};
     const auto [place, is_new] = by_letters.try_emplace(letters, series.size());
     (is_new ? series.emplace_back(Sequence{match}) : series[place->second]).names.push_back(std::move(name));
   }
@@ -201,6 +208,14 @@ bool Excerpt::is_borne_out_by(const field::Description& field, const Request& re
                                      std::span(std::ranges::lower_bound(field.times, expected.front()),
                                                std::ranges::upper_bound(field.times, expected.back())));
          });
+}
+
+// An excerpt keeps the first two and the last of each series.
+bool may_be_passed_over(const field::Files& kept, const std::string& path) {
+  const std::string letters = letters_and_numbers(path).first;
+  return std::ranges::count_if(kept.files, [&](const field::File& file) {
+           return letters_and_numbers(file.object.path).first == letters;
+         }) >= 3;
 }
 
 void cut_to_run(const Request& request, field::Description& field) {

@@ -19,6 +19,9 @@ struct Excerpt {
   bool is_borne_out_by(const field::Description& field, const Request& request) const;
 };
 
+// True of every file that the excerpt which gave those has passed over, and of any other name of its series.
+bool may_be_passed_over(const field::Files& kept, const std::string& path);
+
 // Leaves the field only the snapshots that the run lies between, and one more on each side.
 void cut_to_run(const Request& request, field::Description& field);
 

@@ -5,8 +5,10 @@
 #include <cstring>
 #include <set>
 
+#include "dataset/excerpt.hpp"
 #include "dataset/paths.hpp"
 #include "job/section.hpp"
+#include "platform/real/objects/buckets.hpp"
 #include "platform/real/objects/disk_calls.hpp"
 #include "platform/real/objects/objects.hpp"
 
@@ -102,7 +104,10 @@ Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path
   if (const std::string& url = path.native(); platform::is_in_bucket(url)) {
     for (const platform::Object& input : all_inputs_of(job))
       if ((input.path + "/").starts_with(url + "/")) return input.path;
-    return std::nullopt;
+    // An archive's names would not fit into the job.
+    if (!dataset::may_be_passed_over(job.field.files, url)) return std::nullopt;
+    return platform::Buckets::get().has(url).map(
+        [&](bool exists) { return exists ? std::optional(url) : std::nullopt; });
   }
   std::error_code ignored;
   if (!fs::exists(path, ignored)) return std::nullopt;

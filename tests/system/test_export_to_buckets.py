@@ -12,6 +12,7 @@ from urllib.parse import parse_qs
 
 import pytest
 import stores
+import test_flux_maps
 import tidewright as tw
 import writable_bucket
 from harness import BINARY, Cluster, until, write_job
@@ -200,3 +201,31 @@ def test_a_service_account_asks_to_write(cluster: Cluster, job: str, lab: Lab, t
         "export", job, "-o", "gs://lab/a.nc", "--ids=0:9", env=lab.env | {"GOOGLE_APPLICATION_CREDENTIALS": str(file)}
     )
     assert lab.written == ["a.nc"]
+
+
+def test_no_input_in_a_bucket_is_replaced(tmp_path: Path, start_cluster: Any, monkeypatch: Any) -> None:
+    """Not a flux map, nor a wind file that the short run had no need to open."""
+    (inputs := tmp_path / "inputs").mkdir()
+    test_flux_maps.even("kg m-2 s-1").to_netcdf(inputs / "flux.nc")
+    snapshot = test_flux_maps.air().isel(time=[0])
+    for hour in range(64):
+        later = snapshot.assign_coords(time=snapshot.time + hour * test_flux_maps.HOUR)
+        later.to_netcdf(inputs / f"air{hour}.nc", format="NETCDF3_64BIT")
+    job = {
+        "field": {"files": ["s3://wind/in/air*.nc"], "surface_pressure": "sp"},
+        "time": {"runtime": "1h", "step": "1h"},
+        "release": [{"flux": {"files": ["s3://wind/in/flux.nc"], "variable": "co2"}, "height": 50, "count": 10}],
+        "physics": {"name": "atmosphere", "parameters": test_flux_maps.STILL},
+    }
+    with stores.seaweedfs(tmp_path / "s3") as bucket:
+        bucket.put(inputs, "in")
+        for name, value in bucket.env.items():
+            monkeypatch.setenv(name, value)
+        cluster = start_cluster(2)
+        done = tw.Cluster(cluster.file).submit(job).wait(progress=False)
+        said = [
+            cluster("export", done.id, "-o", f"s3://wind/in/{name}", "--overwrite", expect=None).stderr
+            for name in ("air1.nc", "air40.nc", "flux.nc", "air99.nc")
+        ]
+        assert ["own input" in each for each in said] == [True, True, True, False]
+        assert contents(inputs).items() < contents(bucket.get("in", tmp_path)).items()

@@ -47,8 +47,9 @@ Inventory read_inventory(const Section& section, const std::filesystem::path& fo
                "within is released; "
                "give the release a region to say so\n",
                release.name);
-  std::ranges::copy_if(map.paths(), std::back_inserter(job.inputs),
-                       [](const std::string& path) { return !platform::is_url(path); });
+  std::ranges::copy_if(map.paths(), std::back_inserter(job.inputs), [](const std::string& path) {
+    return !platform::is_url(path) || platform::is_in_bucket(path);
+  });
   release.is_drawn = true;
   release.mass = inventory.masses()[0] + inventory.masses()[1];
   return inventory;
