@@ -52,6 +52,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [On busy cores RK4 is near its limit, and the rest is a long tail](a-step-on-busy-cores.md)
 - [Heights are integrated once for each brick, and mixing is a few vector passes](heights-and-mixing.md)
 - [Turbulence, settling and deposition are one step, in vectors](turbulence.md)
+- [An independent review of turbulence, deposition and footprints](dispersion-reviewed.md)
 - [One-particle steps take turns at their reads](steps-in-turns.md)
 - [A job's start and end do things at once, and once](start-and-end-of-a-job.md)
 - [On one machine, fresh memory cost more than the steps](fresh-memory.md)

@@ -20,6 +20,9 @@ namespace detail {
 
 constexpr float depletion_max = 21;  // then the last billionth is deposited too, and the particle stops
 
+// Each Dispersion carries it, so a compiled physics holds these words just if it makes one.
+constexpr std::string_view dispersion_mark = "this physics has a tidewright::Dispersion";
+
 // A parameter that is a variable's name, or a number in SI units.
 struct Input {
   std::string_view parameter, variable;
@@ -75,6 +78,7 @@ struct alignas(64) Parcels {
 }  // namespace detail
 
 struct Dispersion {
+  std::string_view mark = detail::dispersion_mark;
   Diffusion diffusion;
   detail::Input depth, stress_x, stress_y, friction_velocity, heat_flux;
   double density = 0, diameter = 0;  // kg/m3, and m for a particle that brings none; 0 for a gas

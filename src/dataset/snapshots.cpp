@@ -66,7 +66,7 @@ Result<> Snapshots::add_member(const std::string& pattern, const Pairing& pairin
                          "it has several members, and the wind has none; keep one, or give the wind members");
     if (request_.format == field::Format::grib && !firsts_[dated_]->times.centred.empty())
       for (Record& record : records)
-        if (std::exchange(record.time, record.middle) != record.middle) record.period = 0;
+        if (std::exchange(record.time, record.middle) != record.middle) record.period = -INFINITY;
     std::ranges::stable_sort(records, {}, &Record::time);
     if (firsts_[v]->steady) TW_TRY(fill_all_times(v, records));
     if (is_ground && v != dated_) keep_those_of_the_wind(records);

@@ -162,7 +162,9 @@ Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity 
       TW_TRY(amount);
       scaling.by_column = per_area(job.field, grid);
       scaling.name = "deposition";
-      scaling.long_name = what == "dry" || what == "wet" ? what + " deposition so far" : "deposition so far";
+      scaling.long_name = what == "deposit"                ? "deposition so far"
+                          : what == "dry" || what == "wet" ? what + " deposition so far"
+                                                           : what + " so far";
       scaling.units = product(*amount, "m-2");
       break;
     }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <regex>
+#include <tidewright/dispersion.hpp>
 
 #include "dataset/cf/units.hpp"
 #include "job/grids.hpp"
@@ -52,8 +53,9 @@ void check_dispersion(const Section& parameters, const Job& job) {
 // A program has its parameters in the text of its call, which is JSON within JSON.
 bool deposits(const Physics& physics) {
   const bool is_program = physics.program.find("\"disperse\"") != std::string::npos;
-  if (!is_program && physics.builtin != "atmosphere" &&
-      physics.source.find("tidewright/dispersion.hpp") == std::string::npos)
+  const std::string_view library(reinterpret_cast<const char*>(physics.library.data()),
+                                 physics.library.size());
+  if (!is_program && physics.builtin != "atmosphere" && library.find(detail::dispersion_mark) == library.npos)
     return false;
   return std::ranges::any_of(
       std::array{"density", "dry_velocity", "surface_resistance", "rain"}, [&](const char* name) {

@@ -39,6 +39,10 @@ std::optional<double> factor_to(const InputKind& kind, const std::string& units,
   return kind.units == "mm h-1" ? ratio_of_units(units, fmt::format("kg m-2 h-1{}", times)) : std::nullopt;
 }
 
+bool is_dated_by_middles(const field::Variable& variable) {
+  return variable.periods && std::ranges::any_of(*variable.periods, [](double each) { return each < 0; });
+}
+
 tl::unexpected<Error> lacks_period(const field::Variable& variable) {
   return bad_input(fmt::format(
       R"(the files do not say over what period "{0}" was summed or averaged. Add periods = {{ "{0}" = "1h" }} under )"
@@ -98,10 +102,10 @@ Result<Reading> reading_of(const field::Description& field, std::string_view par
   if (first == running && !reading.is_amount)
     return bad_input(
         fmt::format(R"("{}" is a rate, and so no running total; correct [field] periods)", name));
-  // These hold throughout, or are dated by the middles of their periods.
-  if (variable->steady || variable->lag) {
-    if (reading.is_amount && !(first > 0 && first < running)) return lacks_period(*variable);
-    reading.factor /= reading.is_amount ? first : 1;
+  if (variable->steady || is_dated_by_middles(*variable)) {
+    const double length = std::abs(first);
+    if (reading.is_amount && !(length > 0 && length < running)) return lacks_period(*variable);
+    reading.factor /= reading.is_amount ? length : 1;
     reading.has_periods = false;
   }
   return reading;
@@ -109,11 +113,12 @@ Result<Reading> reading_of(const field::Description& field, std::string_view par
 
 Result<Interval> interval_at(const field::Description& field, const Reading& reading, double time) {
   const std::vector<double>&times = field.times, &periods = *reading.variable->periods;
-  const std::size_t next = std::upper_bound(times.begin() + 1, times.end() - 1, time) - times.begin();
+  const double lag = reading.variable->lag.value_or(0);
+  const std::size_t next = std::upper_bound(times.begin() + 1, times.end() - 1, time - lag) - times.begin();
   const double before = periods[periods.size() > 1 ? next - 1 : 0],
                period = periods[periods.size() > 1 ? next : 0];
   const double length = times[next] - times[next - 1];
-  Interval interval{{times[next - 1], times[next]}};
+  Interval interval{{times[next - 1] + lag, times[next] + lag}};
   if (std::isnan(period) || (reading.is_amount && period == 0)) return lacks_period(*reading.variable);
   if (period <= length + 0.5) {
     interval.weights = {0, reading.is_amount ? 1 / period : 1};
@@ -129,7 +134,7 @@ Result<Interval> interval_at(const field::Description& field, const Reading& rea
     return bad_input(fmt::format(
         R"(the {:g} s over which "{}" was summed or averaged until {} overlap the period before, and do not begin )"
         "with it; correct [field] periods, or supply the differences",
-        period, reading.variable->name, moment_text(times[next], field)));
+        period, reading.variable->name, moment_text(interval.times[1], field)));
   }
   return interval;
 }
@@ -139,9 +144,10 @@ Result<> check_input(const field::Description& field, const Timeline& timeline, 
   const Result<Reading> reading = reading_of(field, parameter, name);
   TW_TRY(reading);
   const auto [early, late] = std::minmax({timeline.start, timeline.time_at(timeline.steps)});
+  const double lag = reading->variable->lag.value_or(0);
   for (std::size_t k = 0; reading->has_periods && k + 1 < field.times.size(); ++k)
-    if (field.times[k + 1] > early && field.times[k] < late)
-      TW_TRY(interval_at(field, *reading, field.times[k]));
+    if (field.times[k + 1] + lag > early && field.times[k] + lag < late)
+      TW_TRY(interval_at(field, *reading, field.times[k] + lag));
   return {};
 }
 
@@ -157,11 +163,12 @@ void read_flux_keys(const Section& keys, field::Description& field) {
   }
   for (const std::string& name : periods.keys()) {
     const std::string word = periods.value(name, "\"1h\"").value_or("");
-    auto& own = variable_for(periods, name, field).periods;
-    own.reset();
-    if (word != "none") own = std::vector{word == "running" ? running : seconds_in(periods, name)};
-    if (own && own->front() < 0)
-      periods.refuse(name, R"(must be a duration such as "1h", "running" or "none")");
+    field::Variable& variable = variable_for(periods, name, field);
+    const double length = word == "none" ? 0 : word == "running" ? running : seconds_in(periods, name);
+    if (length < 0) periods.refuse(name, R"(must be a duration such as "1h", "running" or "none")");
+    // The key gives a period's length, and does not move a mean from its middle.
+    variable.periods = std::vector{is_dated_by_middles(variable) && length != running ? -length : length};
+    if (word == "none") variable.periods.reset();
   }
 }
 

@@ -170,9 +170,12 @@ def test_the_processes_in_any_mixture(tmp_path):
         assert [name in paths and paths[name].max() > 0 for name in ("dry", "wet")] == [bool(dry), bool(wet)]
 
 
-@pytest.mark.parametrize("source", [None, "ash.py", "batch.cpp"])
+@pytest.mark.parametrize("source", [None, "ash.py", "batch.cpp", "with_header.cpp"])
 def test_a_footprint_cannot_pass_over_deposition(tmp_path, source):
-    if source:
+    if source == "with_header.cpp":
+        (tmp_path / "lab.hpp").write_text("#include <tidewright/dispersion.hpp>\n")
+        (tmp_path / source).write_text(SOURCES["one.cpp"].replace("<tidewright/dispersion.hpp>", '"lab.hpp"'))
+    elif source:
         (tmp_path / source).write_text(SOURCES[source])
     job = study(
         tmp_path, source and {"source": source}, time={"start": "2020-01-01T06:00:00Z", "end": "2020-01-01T05:00:00Z"}
@@ -185,3 +188,20 @@ def test_a_footprint_cannot_pass_over_deposition(tmp_path, source):
             "reference", job, "--grid", "g", "--as", "footprint", "-o", tmp_path / "g.nc", expect=code
         ).stderr
         assert ("deposition" in said) == (not weight)
+
+
+def test_an_unused_header_deposits_nothing(tmp_path):
+    (tmp_path / "own.cpp").write_text(
+        """#include <tidewright/dispersion.hpp>
+        namespace tw = tidewright;
+        struct Own {
+          explicit Own(const tw::Parameters& p) { p.number("density"); }
+          void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {}
+        };
+        TIDEWRIGHT_PHYSICS(Own)"""
+    )
+    job = study(tmp_path, time={"start": "2020-01-01T06:00:00Z", "end": "2020-01-01T05:00:00Z"})
+    keys = tomllib.loads(job.read_text()) | {"physics": {"source": "own.cpp", "parameters": {"density": 1}}}
+    keys["grid"] = [{"name": "g", "x": [0, 20, 10], "y": [40, 55, 5], "vertical": "height", "z": [0, 100]}]
+    job.write_text(tomli_w.dumps(keys))
+    tidewright("reference", job, "--grid", "g", "--as", "footprint", "-o", tmp_path / "g.nc")

@@ -10,6 +10,7 @@ PUFF = {"height": 50, "count": 50}
 TURBULENCE = {"boundary_layer_height": 1000, "friction_velocity": 0.3}
 RAIN = STILL | {"rain_top": 3000, "washout": [1e-4, 1]}
 ECMWF, NCEP = {"GRIB_centre": "ecmf"}, {"GRIB_centre": "kwbc"}
+DOWN = {"positive": "down"}
 UPWARD = {"standard_name": "surface_upward_sensible_heat_flux"}
 
 
@@ -22,13 +23,13 @@ def heated(folder, name, variable, **field):
 @pytest.mark.parametrize(
     ("name", "variable", "keys"),
     [
-        ("ishf", (-256, "W m**-2", ECMWF), {}),
-        ("ishf", (256, "W m**-2", NCEP), {}),
+        ("ishf", (-256, "W m**-2", ECMWF | DOWN), {}),
+        ("ishf", (256, "W m**-2", NCEP | {"positive": "up"}), {}),
         ("hfss", (256, "W m-2", UPWARD), {}),
         ("heat", (-256, "W/m2", {"positive": "down"}), {}),
         ("ishf", (256, "W m-2", ECMWF), {"positive": {"ishf": "up"}}),
         ("sshf", (-256 * 3600, "J m**-2", ECMWF | UPWARD), {"positive": {"sshf": "down"}, "periods": {"sshf": "1h"}}),
-        ("sshf", (-256, "J m**-2", ECMWF), {"units": {"sshf": "W m-2"}, "periods": {"sshf": "none"}}),
+        ("sshf", (-256, "J m**-2", ECMWF | DOWN), {"units": {"sshf": "W m-2"}, "periods": {"sshf": "none"}}),
     ],
 )
 def test_heat_however_it_is_given(tmp_path, name, variable, keys):
@@ -44,8 +45,13 @@ def test_heat_however_it_is_given(tmp_path, name, variable, keys):
         ("ishf", (100, "W m-2", UPWARD | ECMWF), "sign"),
         ("ishf", (100, "W m-2", ECMWF | {"comment": "multiplied by -1"}), "sign"),
         ("heat", (100, "W m-2", ECMWF), "sign"),
-        ("sshf", (1e5, "J m-2", ECMWF), "period"),
-        ("msshf", (100, "W m-2", ECMWF | {"GRIB_stepType": "avg"}), "period"),
+        ("ishf", (100, "W m**-2", ECMWF), "sign"),  # xarray keeps the attributes of -ds.ishf
+        ("ishf", (-100, "W m**-2", NCEP), "sign"),
+        ("ishf", (100, "W m**-2", ECMWF | {"positive": "up"}), "sign"),
+        ("heat", (-100, "W m**-2", UPWARD), "sign"),  # ERA5's, renamed
+        ("heat", (-100, "W m-2", UPWARD | {"long_name": "Surface sensible heat flux"}), "sign"),
+        ("sshf", (1e5, "J m-2", ECMWF | DOWN), "period"),
+        ("msshf", (100, "W m-2", ECMWF | DOWN | {"GRIB_stepType": "avg"}), "period"),
         ("heat", (100, "K m s-1", UPWARD), "W m-2"),
     ],
 )
@@ -98,6 +104,34 @@ def test_a_field_that_is_cut_to_the_run_keeps_each_snapshots_period(tmp_path):
     ds["time_bnds"] = (("time", "two"), ds.time.values[:, None] + [[-n, 0] for n in (1, 1, 1, 1, 1, 1, 2, 1)])
     for is_cut in (False, True):
         assert millimetres(rained(tmp_path, ds, cut_to_run=is_cut)) == pytest.approx([1, 3, 2], abs=1e-5)
+
+
+@pytest.mark.parametrize("sense", [1, -1])
+@pytest.mark.parametrize("step", [2400, 5400, 4 * 3600])
+def test_a_shower_counts_whole_whatever_the_step(tmp_path, step, sense):
+    showers = np.array([0, 2, 0, 0, 0, 0, 5, 1, 0, 0, 0, 3, 0])
+    parameters = RAIN | {"rain": 0, "convective_rain": "tp", "washout": [1e-4, 0.5]}
+    ds, field = air(range(13), tp=(showers, "mm")), {"periods": {"tp": "1h"}}
+    left = result(write_job(tmp_path, parameters, PUFF, sense * 12 * 3600, step, ds, field=field)).mass.isel(obs=-1)
+    assert -np.log(left.sum()) == pytest.approx(0.36 * np.sqrt(showers).sum(), rel=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("method", "units", "periods", "wanted"),
+    [
+        ("sum", "mm", {}, [0, 2, 0]),
+        ("point", "mm", {"tp": "1h"}, [0, 2, 0]),
+        ("mean", "mm/h", {}, [0.25, 1.5, 0.25]),
+        ("mean", "mm/h", {"tp": "1h"}, [0.25, 1.5, 0.25]),
+        ("mean", "mm", {"tp": "1h"}, [0.25, 1.5, 0.25]),
+    ],
+)
+def test_rain_keeps_its_hour_beside_mean_winds(tmp_path, method, units, periods, wanted):
+    ds = air(range(-1, 6), tp=([0, 0, 0, 2, 0, 0, 0], units, {"cell_methods": f"time: {method}"}))
+    for name in ("u", "v", "w", "t", "sp"):
+        ds[name].attrs["cell_methods"] = "time: mean"
+    ds["time_bnds"] = (("time", "two"), ds.time.values[:, None] + [-1, 0])
+    assert millimetres(rained(tmp_path, ds, periods=periods)) == pytest.approx(wanted, abs=1e-5)
 
 
 def test_periods_that_cannot_be_right(tmp_path):

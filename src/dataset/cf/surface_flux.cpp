@@ -18,24 +18,34 @@ bool has_eccodes_name(const Array& array) {
          has_any_of(array.name, {"surface_sensible_heat_flux"});
 }
 
+// A variable may have been renamed since ecCodes described it.
+bool has_eccodes_words(const Array& array) {
+  return has_eccodes_name(array) || boost::contains(array.text("units"), "**") ||
+         boost::icontains(array.text("long_name"), "surface sensible heat flux");
+}
+
 std::optional<bool> sign_of_heat(const Variable& variable) {
   const Array& array = variable.array();
+  const bool is_grib = variable.request().format == field::Format::grib;
   std::map<bool, std::string> evidence;  // by whether it says upward
-  const bool is_ambiguous = has_eccodes_name(array);
+  // Users turn a converted flux round, and it keeps its centre. So outside GRIB that can only contradict.
+  std::optional<bool> of_centre;
   for (const Recognised& one : producers_of(variable.container(), array)) {
-    if (one->name == "ECMWF" && is_ambiguous) evidence.try_emplace(false, one.evidence);
-    if ((one->name == "NCEP" && (is_ambiguous || has_any_of(array.name, {"shtfl"}))) ||
-        (one->name == "WRF" && is_any_of(array.name, {"hfx", "achfx"})))
+    if (one->name == "WRF" && is_any_of(array.name, {"hfx", "achfx"}))
       evidence.try_emplace(true, one.evidence);
+    if ((one->name == "ECMWF" && has_eccodes_name(array)) ||
+        (one->name == "NCEP" && (has_eccodes_name(array) || has_any_of(array.name, {"shtfl"})))) {
+      of_centre = one->name == "NCEP";
+      if (is_grib) evidence.try_emplace(*of_centre, one.evidence);
+    }
   }
   if (const std::string word = array.text("positive"); is_any_of(word, {"up", "down"}))
     evidence.try_emplace(is_any_of(word, {"up"}), "its attribute positive");
-  const std::string name =
-      variable.request().format == field::Format::grib ? "" : array.text("standard_name");
+  const std::string name = is_grib ? "" : array.text("standard_name");
   if (name.starts_with("surface_downward_sensible_heat")) evidence.try_emplace(false, "its standard_name");
-  if (name.starts_with("surface_upward_sensible_heat") && (!evidence.empty() || !is_ambiguous))
+  if (name.starts_with("surface_upward_sensible_heat") && (!evidence.empty() || !has_eccodes_words(array)))
     evidence.try_emplace(true, "its standard_name");
-  if (evidence.size() != 1) return std::nullopt;
+  if (evidence.size() != 1 || (of_centre && !evidence.contains(*of_centre))) return std::nullopt;
   const auto& [is_upward, reason] = *evidence.begin();
   for (const auto& [attribute, value] : array.attributes) {
     const Said said = sign_in(attribute, value.text);
@@ -54,7 +64,8 @@ std::vector<double> periods_of(const Variable& variable, const Times& times) {
         array.numbers(array.has("GRIB_sum_lengths") ? "GRIB_sum_lengths" : "GRIB_mean_lengths");
     return lengths.empty() || lengths.size() == unknown.size() ? lengths : unknown;
   }
-  if (!times.means.empty()) return {};  // they are dated by their middles
+  // The bounds of a mean of amounts do not say over what period each was summed.
+  if (!times.means.empty()) return std::vector<double>(unknown.size(), -INFINITY);
   if (boost::istarts_with(array.text("GRIB_stepType"), "avg") || array.has("Grib_Statistical_Interval_Type"))
     return unknown;
   const Array* dates = time_coordinate(variable);

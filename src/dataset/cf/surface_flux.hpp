@@ -9,7 +9,7 @@ namespace tidewright::dataset::cf {
 struct SurfaceFlux {
   std::optional<bool> counts_upward;  // of heat, if all the evidence agrees
   // For each time, the seconds that end then, over which it was summed or averaged. NaN if that is unknown,
-  // and 0 for an instant. Empty if nothing speaks of a period.
+  // 0 for an instant, and negative for a mean dated by its middle. Empty if nothing speaks of a period.
   std::vector<double> periods;
 };
 

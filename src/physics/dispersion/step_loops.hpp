@@ -114,12 +114,28 @@ class Step {
     return {safe(lanes_, height_, i), clamped(drop(i), all_of(-5e5), all_of(5e5)), log, exp};
   }
 
+  // A shower may fill only a part of a step, and the loss is not linear in the rain.
   void find_scavenging() {
+    const detail::Input& dated = settings_.rain.variable.empty() ? settings_.convective_rain : settings_.rain;
+    Weather::Piece piece{};
+    set(lanes_, piece.seconds_left, [&](auto i) { return seconds(i); });
+    for (LaneMask lanes = lanes_; lanes != 0;) {
+      const LaneMask more = weather_.cut(dated, lanes, piece);
+      add_scavenging(lanes, piece);
+      lanes = more & lanes_;
+    }
+  }
+
+  void add_scavenging(LaneMask lanes, const Weather::Piece& piece) {
     alignas(64) Values rain{}, other{}, kelvins{};
-    read_input(settings_.rain, lanes_, rain);
-    if (settings_.convective_rain.exists()) read_input(settings_.convective_rain, lanes_, other);
-    set(lanes_, rain, [&](auto i) { return get(rain, i) + get(other, i); });
-    LaneMask wet = among(lanes_, [&](auto i) { return get(rain, i) > rain_min; });
+    const auto read_rain = [&](const detail::Input& input, Values& values) {
+      weather_.input_at(input, lanes & lanes_, piece.middles, values);
+      drop_missing(lanes, values);
+    };
+    read_rain(settings_.rain, rain);
+    if (settings_.convective_rain.exists()) read_rain(settings_.convective_rain, other);
+    set(lanes, rain, [&](auto i) { return get(rain, i) + get(other, i); });
+    LaneMask wet = among(lanes, [&](auto i) { return get(rain, i) > rain_min; });
     read_input(settings_.rain_top, wet, other);
     wet = among(wet, [&](auto i) { return get(height_, i) < get(other, i); });
     LaneMask in_cloud = 0, snowy = 0;
@@ -131,8 +147,10 @@ class Step {
       read_air(OfAir::temperature, wet, parcels_.position, kelvins);
       snowy = among(wet, [&](auto i) { return get(kelvins, i) < freezing; });
     }
-    const auto scavenge = [&](LaneMask lanes, detail::Scavenging by) {
-      set(lanes, wet_loss_, [&](auto i) { return by[0] * power(safe(lanes, rain, i), by[1]) * seconds(i); });
+    const auto scavenge = [&](LaneMask some, detail::Scavenging by) {
+      set(some, wet_loss_, [&](auto i) {
+        return get(wet_loss_, i) + by[0] * power(safe(some, rain, i), by[1]) * get(piece.seconds, i);
+      });
     };
     scavenge(wet & ~in_cloud & ~snowy, settings_.washout), scavenge(in_cloud & ~snowy, settings_.rainout);
     scavenge(snowy & ~in_cloud, settings_.snow_washout), scavenge(snowy & in_cloud, settings_.snow_rainout);

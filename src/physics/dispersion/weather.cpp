@@ -70,19 +70,20 @@ job::Reading Weather::reading_of(const detail::Input& input) {
 }
 
 // The rate is a sum over the snapshots on either side, so it needs no other bricks than the wind does.
-void Weather::read_periods(const job::Reading& reading, LaneMask lanes, Lanes<double>& values) const {
+void Weather::read_periods(const job::Reading& reading, LaneMask lanes, const Lanes<double>& when,
+                           Lanes<double>& values) const {
   alignas(64) std::array<Lanes<double>, 2> times{}, weights, sampled{};
   std::array<LaneMask, 2> asked{};
   std::optional<job::Interval> interval;
   each_lane(lanes, [&](int i) {
-    if (!interval || !interval->has(middles_[i])) {
-      const Result<job::Interval> found = job::interval_at(description_, reading, middles_[i]);
+    if (!interval || !interval->has(when[i])) {
+      const Result<job::Interval> found = job::interval_at(description_, reading, when[i]);
       if (!found)
         complaint_.misuse(
             fmt::format("cannot use its {}: {}", reading.kind->parameter, found.error().message));
       interval = *found;
     }
-    const std::array<double, 2> both = interval->weights_at(middles_[i]);
+    const std::array<double, 2> both = interval->weights_at(when[i]);
     for (int end = 0; end < 2; ++end) {
       times[end][i] = interval->times[end], weights[end][i] = both[end];
       asked[end] |= LaneMask{both[end] != 0} << i;
@@ -96,7 +97,30 @@ void Weather::read_periods(const job::Reading& reading, LaneMask lanes, Lanes<do
   });
 }
 
-void Weather::input(const detail::Input& input, LaneMask lanes, Lanes<double>& values) {
+LaneMask Weather::cut(const detail::Input& input, LaneMask lanes, Piece& piece) {
+  constexpr double slack = 1e-3;  // seconds, by which rounding may take a step past a snapshot
+  const std::span<const double> times =
+      input.variable.empty() ? std::span<const double>() : description_.times;
+  const double lag = times.empty() ? 0 : reading_of(input).variable->lag.value_or(0);
+  LaneMask more = 0;
+  double begin = NAN, room = 0;  // most lanes share them
+  each_lane(lanes, [&](int i) {
+    double& left = piece.seconds_left[i];
+    const double whole = std::abs(parcels_.dt[i]), own = middles_[i] + whole / 2 - left;
+    if (std::exchange(begin, own) != own) {
+      const auto next = std::ranges::upper_bound(times, begin - lag + slack);
+      room = next == times.end() ? INFINITY : *next + lag - begin;
+    }
+    piece.seconds[i] = room > 0 && room < left - slack ? room : left;
+    piece.middles[i] = piece.seconds[i] == whole ? middles_[i] : begin + piece.seconds[i] / 2;
+    left -= piece.seconds[i];
+    more |= LaneMask{left > 0} << i;
+  });
+  return more;
+}
+
+void Weather::input_at(const detail::Input& input, LaneMask lanes, const Lanes<double>& times,
+                       Lanes<double>& values) {
   if (lanes == 0) return;
   if (input.variable.empty()) {
     if (const std::string why = job::why_not_a_value_of(input.parameter, input.number); !why.empty())
@@ -104,8 +128,8 @@ void Weather::input(const detail::Input& input, LaneMask lanes, Lanes<double>& v
     return values.fill(input.number);
   }
   const job::Reading reading = reading_of(input);
-  reading.has_periods ? read_periods(reading, lanes, values)
-                      : scalar(input.variable, lanes, middles_, values);
+  reading.has_periods ? read_periods(reading, lanes, times, values)
+                      : scalar(input.variable, lanes, times, values);
   const job::InputKind& kind = *reading.kind;
   each_lane(lanes, [&](int i) {
     const double value = reading.factor * values[i];

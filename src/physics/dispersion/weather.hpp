@@ -20,7 +20,18 @@ class Weather {
   void air(detail::OfAir question, LaneMask lanes, const Vecs& at, Lanes<double>& values) const;
   void wind(LaneMask lanes, Vecs& winds) const;
   // Under each particle, in the middle of the step, and in the units of its job::InputKind.
-  void input(const detail::Input& input, LaneMask lanes, Lanes<double>& values);
+  void input(const detail::Input& input, LaneMask lanes, Lanes<double>& values) {
+    input_at(input, lanes, middles_, values);
+  }
+  void input_at(const detail::Input& input, LaneMask lanes, const Lanes<double>& times,
+                Lanes<double>& values);
+
+  // Of each step, cut at an input's snapshots. A lane's pieces add up to its step.
+  struct alignas(64) Piece {
+    Lanes<double> middles, seconds, seconds_left;
+  };
+  // Takes the next piece from `seconds_left`, and returns the lanes that have more.
+  LaneMask cut(const detail::Input& input, LaneMask lanes, Piece& piece);
   void diffuse(LaneMask lanes, const Diffusion& diffusion) const;
 
   double degrees_per_metre() const { return detail::Engine::degrees_per_metre(field_); }
@@ -31,7 +42,8 @@ class Weather {
  private:
   job::Reading reading_of(const detail::Input& input);
   void scalar(std::string_view name, LaneMask lanes, const Lanes<double>& times, Lanes<double>& values) const;
-  void read_periods(const job::Reading& reading, LaneMask lanes, Lanes<double>& values) const;
+  void read_periods(const job::Reading& reading, LaneMask lanes, const Lanes<double>& when,
+                    Lanes<double>& values) const;
 
   const Field& field_;
   const field::Description& description_;
