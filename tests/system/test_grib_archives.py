@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import stores
 import tomli_w
+from flat_air import STILL
 from harness import Reference, tidewright
 from plain_winds import grib_message, index_page
 
@@ -144,6 +145,30 @@ def test_what_they_hide_fails_the_job(archive, fault):
         done = tidewright("reference", archive.job(), expect=None)
         assert done.returncode and "w200.grib2" in done.stderr and "scan_all = true" in done.stderr
     tidewright("describe", archive.job(scan_all=True), expect=2)
+
+
+def test_each_file_has_its_own_period_of_a_sum(tmp_path, messages, monkeypatch):
+    """They last one hour or two, as GFS's last three or six. A sum on two levels is presumed like any other field."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    rain = {"productDefinitionTemplateNumber": 8, "parameterCategory": 1, "parameterNumber": 8}
+    rain |= {"typeOfStatisticalProcessing": 1, "centre": "kwbc"}
+    ground = grib_message("u", 1, 0, 0, 1e5, parameterCategory=3, parameterNumber=0)
+    for hour in range(1, HOURS + 1):
+        length = 2 - hour % 2
+        fields = [dated(messages[name, level, 0], hour) for name in "uv" for level in LEVELS] + [dated(ground, hour)]
+        fields += [
+            grib_message("u", *at, 0, length, **rain, stepRange=f"{hour - length}-{hour}") for at in ((1, 0), (103, 2))
+        ]
+        (tmp_path / f"w{hour}.grib2").write_bytes(b"".join(fields))
+    parameters = STILL | {"rain": "tp@surface", "rain_top": 3000, "washout": [1e-5, 1]}
+    job = {
+        "field": {"files": ["*.grib2"], "wind": ["u", "v"], "surface_pressure": "sp"},
+        "time": {"runtime": "60h", "step": "1h"},
+        "release": [{"name": "a", "mass": 1.0, "place": [5, 5], "height": 50, "count": 1}],
+        "physics": {"name": "atmosphere", "parameters": parameters},
+    }
+    (path := tmp_path / "job.toml").write_text(tomli_w.dumps(job))
+    assert Reference(path).digest == Reference(path, "--set", "field.scan_all=true").digest
 
 
 def test_a_server_that_forbids_missing_indexes(tmp_path, messages, monkeypatch):

@@ -34,15 +34,15 @@ std::uint64_t essence_of(const Field& field, const Label& label) {
   return hash;
 }
 
-// A field's time and member, as bits, since some may be NaN.
-using Occasion = std::array<std::uint64_t, 5>;
+// A field's time, period and member, as bits, since some may be NaN.
+using Occasion = std::array<std::uint64_t, 6>;
 
 Occasion occasion_of(const Field& field, const Label& label) {
   const auto bits = [](double value) {
     return std::bit_cast<std::uint64_t>(std::isnan(value) ? NAN : value);
   };
-  return {bits(field.reference_time), bits(label.step), bits(label.mean_s), bits(label.member.value_or(0)),
-          label.member.has_value()};
+  return {bits(field.reference_time),     bits(label.step),        bits(label.mean_s), bits(label.sum_s),
+          bits(label.member.value_or(0)), label.member.has_value()};
 }
 
 // Of the words that differ, and of what they have become.
@@ -185,6 +185,7 @@ class Likeness::Presumption {
         presumed.field.reference_time = field.reference_time;
         presumed.label.step = label.step;
         presumed.label.mean_s = label.mean_s;
+        presumed.label.sum_s = label.sum_s;
         presumed.label.member = label.member;
       }
       TW_TRY(take(std::move(presumed.field), presumed.label));
