@@ -5,6 +5,7 @@
 #include "backup/copied_folders.hpp"
 #include "backup/errands.hpp"
 #include "base/stored.hpp"
+#include "control/health.hpp"
 #include "control/seed_pieces.hpp"
 
 namespace tidewright::backup {
@@ -139,6 +140,8 @@ Result<> back_up(client::Client& client, const Place& place, const std::set<JobI
     TW_TRY(cluster);
     if (!cluster->knows_jobs) return unavailable(cluster->trouble);
     doubt = cluster->trouble;
+    for (const std::string& warning : cluster->warnings)
+      if (warning.starts_with(control::lost_jobs_warning)) doubt = warning;
     for (JobStatus& status : cluster->jobs) {
       if (status.digest)
         chosen.push_back(std::move(status));

@@ -12,8 +12,10 @@ def check_is_missed_until_deleted(cluster, job, cause):
     status = cluster.status()
     assert not status["healthy"] and not status["jobs"]
     assert any("etcd has lost a job" in warning and job in warning for warning in status["warnings"])
+    assert job in cluster("backup", cluster.folder / "saved", expect=1).stderr
     cluster("delete", job)
     until(lambda: cluster.status()["healthy"], "the cluster is healthy")
+    cluster("backup", cluster.folder / "saved")
     cluster("status", job, expect=2)
 
 

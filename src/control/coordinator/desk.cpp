@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/coordinator/disk_room.hpp"
+#include "control/health.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -538,10 +539,9 @@ std::string Desk::name_lost_jobs() const {
   for (const JobId id : book_.damaged())
     if (!deeds_.is_returning(id)) lost.insert(id);
   if (lost.empty()) return "";
-  return fmt::format(
-      "etcd has lost a job that no living node can give back: start the nodes that hold its results, or "
-      "delete it (job {}{})",
-      job_id_text(*lost.begin()), lost.size() > 1 ? fmt::format(" and {} more", lost.size() - 1) : "");
+  return fmt::format("{}: start the nodes that hold its results, or delete it (job {}{})", lost_jobs_warning,
+                     job_id_text(*lost.begin()),
+                     lost.size() > 1 ? fmt::format(" and {} more", lost.size() - 1) : "");
 }
 
 ClusterStatus Desk::cluster(JobId first_job) const {
