@@ -60,9 +60,11 @@ Result<Enquirer::Outcome> only_confirmed(Result<Enquirer::Outcome> outcome) {
   return outcome;
 }
 
-// Adds what the nodes that `known` does not name say of themselves.
+// Adds what the nodes say of themselves, shard by shard: a coordinator may have heard of only some.
 void add_hearsay(control::Locations& known, control::Locations heard) {
-  std::erase_if(heard.copies, [&](const auto& copy) { return known.nodes.contains(copy.node); });
+  std::set<std::pair<NodeId, std::uint32_t>> told;
+  for (const auto& copy : known.copies) told.emplace(copy.node, copy.shard);
+  std::erase_if(heard.copies, [&](const auto& copy) { return told.contains({copy.node, copy.shard}); });
   known.copies.insert(known.copies.end(), heard.copies.begin(), heard.copies.end());
   std::ranges::stable_sort(known.copies, {}, &control::Locations::Copy::shard);
   known.nodes.merge(heard.nodes);
@@ -332,11 +334,12 @@ Result<Bytes> Client::outcomes(const JobStatus& done) {
 Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard,
                                           bool seeds) {
   auto outcome = enquirer_->ask(ask::Locate{id, first_shard, end_shard, false, seeds});
-  const bool is_confirmed = outcome && outcome->confirmed;
+  bool is_confirmed = outcome && outcome->confirmed;
   auto known = answer_in<control::Locations>(std::move(outcome));
   while (known && known->more_from) {
-    auto page = answer_in<control::Locations>(
-        enquirer_->ask(ask::Locate{id, *known->more_from, end_shard, false, seeds}));
+    outcome = enquirer_->ask(ask::Locate{id, *known->more_from, end_shard, false, seeds});
+    is_confirmed &= outcome && outcome->confirmed;
+    auto page = answer_in<control::Locations>(std::move(outcome));
     if (page) {
       page->copies.insert(page->copies.begin(), known->copies.begin(), known->copies.end());
       page->nodes.merge(known->nodes);
@@ -345,8 +348,7 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   }
   if (known ? is_confirmed : known.error().kind != Error::Kind::unavailable) return known;
 
-  // With no catalog to go by, or only that of a coordinator that may be cut off, each node is asked what it
-  // holds.
+  // With no catalog to go by, or only one that may be stale or partial, each node is asked what it holds.
   const auto addresses = node_addresses();
   TW_TRY(addresses);
   control::Locations all = std::move(known).value_or(control::Locations());

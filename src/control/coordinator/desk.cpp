@@ -282,8 +282,14 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
       std::holds_alternative<ask::Submit>(question) &&
       (seeds_.is_advancing(*id, nodes_.census()) || awaits_distant_deed() || deeds_.awaits_its_turn(*id) ||
        (supervisors_.contains(*id) && may_strand_seeds(supervisors_.at(*id))));
-  if (answer) reply(ticket, std::move(*answer), confirmed, advancing || awaits_distant_note(question));
-  return answer.has_value();
+  if (!answer) return false;
+  // A reader takes what it is not told of for lost, or for the end of a prefix. So it must ask the nodes too.
+  const bool is_partial = std::holds_alternative<Locations>(*answer) &&
+                          !std::get<ask::Locate>(question).seeds && !record->is_open() &&
+                          nodes_.any_backlog() &&
+                          (record->status.state != JobState::done || supervisors_.at(*id).legs_missing() > 0);
+  reply(ticket, std::move(*answer), confirmed && !is_partial, advancing || awaits_distant_note(question));
+  return true;
 }
 
 std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {

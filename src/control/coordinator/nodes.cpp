@@ -220,6 +220,7 @@ bool Nodes::on_inventory(const Report& report) {
   Line& line = lines_[report.node];
   if (report.inventory.base > line.inventory) return false;
   line.inventory = std::max(line.inventory, report.inventory.next);
+  line.has_backlog = report.inventory.has_backlog || (line.has_backlog && !report.inventory.complete);
   if (report.inventory.complete) {
     facts_[report.node].as_of = report.round;
     facts_[report.node].status.ready = report.disk.checked && !report.inventory.has_backlog;
@@ -375,6 +376,12 @@ bool Nodes::any_checking() const {
         !facts_[node].steadiness.is_restless(now))
       return true;
   }
+  return false;
+}
+
+bool Nodes::any_backlog() const {
+  for (NodeId node = 0; node < lines_.size(); ++node)
+    if (view().alive(node) && lines_[node].has_backlog) return true;
   return false;
 }
 

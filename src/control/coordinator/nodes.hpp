@@ -64,6 +64,9 @@ class Nodes {
   bool all_ready() const;  // but for the backlogs of their inventories
   // Whether one that joined lately has not. These two leave out those that keep coming and going.
   bool any_checking() const;
+  // Whether a living node is partway through such a backlog, so that jobs that have ended may seem to lack
+  // chunks.
+  bool any_backlog() const;
   Duration last_join_at() const { return last_join_at_; }
   // Why no job can be finished with these nodes, or nothing.
   std::string trouble() const;
@@ -80,6 +83,7 @@ class Nodes {
     std::optional<Duration> disk_faulty_since;
     Duration disk_faulty_at{};
     std::uint64_t serial = 0, inventory = 0;
+    bool has_backlog = false;         // or the last of one is still on its way
     bool lacks_only_backlog = false;  // it is not ready, but has told of all that running jobs need
     std::uint64_t version_sent = 0;
     Duration version_sent_in{};                     // a round

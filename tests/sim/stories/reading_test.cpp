@@ -92,6 +92,36 @@ TEST(Reading, WithoutEtcdAClientLooksBeyondContactsThatHaveMissedTheNews) {
   });
 }
 
+// A reader takes what it is not told of for the end of a prefix, or for lost.
+TEST(Reading, AStoredJobIsFoundWholeWhileASuccessorHearsOfIt) {
+  static constexpr std::uint32_t shards = 3000;
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.errands = {{.job = sample_job(fmt::format(R"(
+      field = {{source = "vortices", cells = [8, 8, 8], interval = 0.5}}
+      time = {{start = 0, end = 8, step = 0.25, record_every = 1}}
+      particles.count = {}
+      physics.name = "euler"
+      tuning = {{brick = [4, 4, 4], shard_size = 1, leg_steps = 16}})",
+                                                     shards)),
+                       .submitted_at = 1s}};
+  scenario.costs.step_ns = 3e9 / scenario.steps();
+  scenario.may_await_spares = false;
+  visit(std::move(scenario), [](client::Client& client, JobId id, const Stage& stage) {
+    while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
+    sleep(client, 3s);
+    Machine& first = stage.cluster.machine(stage.cluster.index_of(stage.onlooker.lead()).value());
+    first.kill();
+    std::size_t fewest = shards;
+    for (const Duration end = stage.world.now() + 10s; stage.world.now() < end; sleep(client, 50ms)) {
+      std::set<std::uint32_t> found;
+      const control::Locations locations = client.locate(id, 0, shards).value();
+      for (const auto& copy : locations.copies) found.insert(copy.shard);
+      fewest = std::min(fewest, found.size());
+    }
+    EXPECT_EQ(fewest, shards);
+  });
+}
+
 TEST(Reading, LocationsThatComeInPagesAreTheSameWithACoordinatorAndWithout) {
   visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId id, const Stage& stage) {
     while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
