@@ -22,7 +22,7 @@ ENDINGS = ["reached_end", "stopped", "left_domain", "missing_data"]
 KIND_TESTS = {"python": [74, 81], "unequal": [22, 74], "stream": [22], "members": [22], "crowd": [9, 23], "heavy": [81],
               "served": [97, 99], "served_zarr": [96, 97, 99], "served_sea": [99, 104], "sea": [104], "sea_zarr": [104], "arctic": [104],
               "mapped": [100, 104], "flat": [100], "knots": [100], "level": [100], "still": [100],
-              "even": [182], "plume": [182], "band": [182]}
+              "even": [182], "plume": [182], "band": [182], "ash": [371]}
 NEWS_SPREADS = 10  # seconds after which a submit, a cancel or a delete must outlive all of etcd's disks
 
 
@@ -52,6 +52,7 @@ class Job:
     def __init__(self, event):
         self.kind, self.tuning, self.born = event["kind"], event["tuning"], event["began"]
         self.copies, self.priority = event.get("copies", 2), event.get("priority")  # older histories have neither
+        self.name = event["name"]
         self.acknowledged = self.done = self.cancelled = self.deleted = self.cancel_tried = self.delete_tried = NEVER
         self.stored, self.unfinished_at, self.size = None, self.born, None
         self.forgotten = False  # with all of etcd's disks, before it was done
@@ -65,6 +66,7 @@ class Judge:
         self.calm_since = NEVER  # since when all has been healed, and the cluster has said so
         self.rot_at = self.loss_at = self.loss_known_at = -NEVER  # silent damage; disks lost in the open
         self.etcd_lost_at = -NEVER
+        self.restoring = {}  # by name: when a job's restore began, and the id under which it has come back
 
     def complain(self, promises, what, event):
         job = self.jobs.get(event.get("job"))
@@ -377,6 +379,73 @@ class Judge:
             self.note_done(event, job)
             if event["got"] != (expected := self.answers[job.kind].grid):
                 self.complain([64, 65], f"a grid is {event['got']}, not {expected}", event)
+            if hasattr(answer := self.answers[job.kind], "released") and "total" in event["got"]:
+                self.counts["budgets checked"] += 1
+                airborne = answer.rows[answer.starts[1:] - 1, 1 + answer.columns.index("mass")].sum()
+                if not math.isclose(total := airborne + event["got"]["total"], answer.members * answer.released, rel_tol=1e-11):
+                    self.complain([371], f"{total} kg are in the air or on the ground, of {answer.members} times {answer.released}", event)
+
+    def on_so_far(self, event, job):
+        """A grid or a sample with --partial."""
+        if event.get("spoilt"):
+            self.complain([61], "a partial grid that failed changed its output", event)
+        if "got" not in event:
+            return
+        got, answer = event["got"], self.answers[job.kind]
+        if "malformed" in got:
+            return self.complain([65], f"a partial grid or sample: {got['malformed']}", event)
+        what, final = ("bins", answer.bins) if "bins" in got else ("rows", answer.sample_rows)
+        if wrong := [key for key, value in got[what].items() if final.get(key) != value]:
+            return self.complain([65], f"{len(wrong)} of {len(got[what])} {what} so far lack their final bits: {wrong[:4]}", event)
+        self.counts[f"{what} so far: {'whole' if got['complete'] else 'partial'}"] += 1
+        if got["complete"]:
+            self.note_done(event, job)
+            if got[what] != final:
+                self.complain([5, 65], f"some of the {what} are labelled complete", event)
+        elif job.done < event["began"] and got[what] != final:
+            self.complain([29, 65], f"a done job gave only some of its {what}", event)
+
+    def on_product(self, event, job):
+        if "got" in event:
+            self.counts["products checked"] += 1
+            self.note_done(event, job)
+            if event["got"] != self.answers[job.kind].product:
+                self.complain([374], f"a footprint times a flux is not the reference's: {event['got']}", event)
+
+    def on_upload(self, event, job):
+        """An export to a bucket. `opened` tells of what lay there before."""
+        may_replace, opens = "--overwrite" in event["flags"], "got" in event
+        self.counts[f"uploads that {'failed' if event['rc'] else 'succeeded'} and {'open' if opens else 'do not open'}"] += 1
+        if not opens and (event["rc"] == 0 or (event["opened"] and not (may_replace and event["suffix"] == ".zarr"))):
+            self.complain([61, 375], "after an export, nothing opens in the bucket", event)
+        if event["rc"] == 0 and event["opened"] and not may_replace:
+            self.complain([63, 375], "an export replaced another in the bucket unasked", event)
+        if opens and self.check_records(event, job, True, [375]) is not None and event["got"]["digest"] != self.answers[job.kind].digest:
+            self.complain([375], "an export in the bucket has a wrong digest", event)
+
+    def on_restoring(self, event, job):
+        self.restoring[job.name] = {"began": event["t"], "back": None}
+
+    def on_returning(self, event, _):
+        """A deleted job is listed again, or `restore` has named its id."""
+        restoring = self.restoring[event["name"]]
+        if restoring["back"] not in (None, event["job"]):
+            self.complain([370, 381], "a job was restored under two ids", event)
+        restoring["back"] = event["job"]
+        self.jobs.setdefault(event["job"], Job(self.names[event["name"]] | {"began": restoring["began"], "priority": None}))
+
+    def on_restore(self, event, _):
+        if event["rc"]:
+            return
+        if event.get("damaged"):
+            self.complain([370], "a damaged back-up was restored", event)
+        if event["back"] == event["source"]:
+            return self.complain([45, 381], "a deleted job was restored under its own id", event)
+        self.on_returning(event := event | {"job": event["back"], "name": self.jobs[event["source"]].name}, None)
+        job = self.jobs[event["job"]]
+        self.counts["jobs restored"] += job.acknowledged == NEVER
+        job.acknowledged = min(job.acknowledged, event["t"])
+        self.note_done(event, job)
 
     def on_samples(self, event, job):
         if "got" in event:

@@ -132,9 +132,13 @@ class Server(ThreadingHTTPServer):
     request_queue_size = 1024
 
 
-if __name__ == "__main__":
-    server = Server(ADDRESS, Handler)
+def serve(address, handler):
+    server = Server(address, handler)
     server.folder = Path(sys.argv[1])
     server.log = open(server.folder / "store.log", "a", buffering=1)
     print("listening", flush=True)
     server.serve_forever()
+
+
+if __name__ == "__main__":
+    serve(ADDRESS, Handler)

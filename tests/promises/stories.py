@@ -34,6 +34,10 @@ STORIES = {
     "churn": (4, []),
     "replaced": (1, [MEMBER, TWO_PLAIN_NODES]),
     "late_disk": (1.5, ["members", MEMBER, PLAIN_NODE]),
+    "saved": (3, []),
+    "to_bucket": (2, []),
+    "starved": (2, [MEMBER, TWO_PLAIN_NODES]),
+    "throttled": (1, ["served"]),
 }
 
 

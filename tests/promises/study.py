@@ -1,9 +1,12 @@
-"""A job that emits from a flux map and is sampled at stations and in columns, and the map's integral by hand."""
+"""A job that emits from a flux map and is sampled at stations and in columns, and the map's integral by hand.
+On the same winds, one that deposits, and one whose footprint is multiplied by that map."""
 
 import netCDF4
 import numpy as np
 
 RADIUS, SECONDS = 6371000.0, 2 * 86400
+ASH_KG = 3e8
+TIMES_FLUX = ["--grid", "g", "--as", "footprint", "--molar-mass", "44.01", "--times-flux"]
 
 
 def write(path, axes, name, units, values):
@@ -35,6 +38,7 @@ def write_inputs(folder, seed):
     places = [*zip(lon[columns], lat[rows], strict=True), *random.uniform(-55, 55, (5, 2)) * [3, 1]]
     lines = [f"{x:.3f},{y:.3f},{height}\n" for x, y in places for height in ("300", "")]
     (folder / "sites.csv").write_text("lon,lat,height\n" + "".join(lines))
+    (folder / "priors.toml").write_text('[flux.co2]\nfiles = ["flux.nc"]\nvariable = "co2"\n')
 
 
 def keys():
@@ -44,6 +48,34 @@ def keys():
         "release": [{"flux": {"files": ["flux.nc"], "variable": "co2"}, "height": [0, 500]}],
         "sample": [sample | {"sigma": [0, 0.5, 1], "kernel": [0.6, 1.0, 1.1]}],
         "grid": [{"name": "g", "weight": "mass", "x": [-180, 180, 72], "y": [-90, 90, 36], "every": "12h"}],
+    }
+
+
+def ash(study: dict) -> dict:
+    """It rains everywhere, so that a step that is lost or doubled shows in the budget."""
+    weather = {"boundary_layer_height": 1200, "friction_velocity": 0.3, "heat_flux": 80, "density": 2500}
+    weather |= {"rain": 0.2, "rain_top": 50000, "washout": [5e-5, 0.8]}
+    release = {"name": "ash", "region": [[-180, 180], [-70, 70]], "height": [0, 4000], "mass": ASH_KG}
+    return {
+        "field": study["field"],
+        "time": study["time"],
+        "particles": study["particles"] | {"count": study["particles"]["count"] // 4},
+        "physics": {"name": "atmosphere", "parameters": weather},
+        "release": [release | {"diameter": {"median": 5e-6, "sigma": 2.5}}],
+        "grid": [{"name": "g", "weight": "deposit", "x": [-180, 180, 36], "y": [-90, 90, 18], "every": "3h"}],
+    }
+
+
+def towers(study: dict) -> dict:
+    """Backward, from two receptors."""
+    cells = {"x": [-180, 180, 72], "y": [-90, 90, 36], "vertical": "height", "z": [0, 800]}
+    return {
+        "field": study["field"],
+        "time": study["time"] | {"start": study["time"]["end"], "end": study["time"]["start"]},
+        "particles": study["particles"] | {"count": study["particles"]["count"] // 2},
+        "physics": study["physics"],
+        "release": [{"name": f"at {x}", "place": [x, 40.0], "height": [0, 600], "mass": 1.0} for x in (-100.0, 120.0)],
+        "grid": [{"name": "g", "class": "source", "every": "4h"} | cells],
     }
 
 

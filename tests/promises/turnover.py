@@ -1,4 +1,4 @@
-"""Rounds in which machines come and go: churn, a number that passes to a newcomer, and disks that come back late."""
+"""Rounds in which machines come and go: churn, starvation, a number that passes to a newcomer, and disks that come back late."""
 
 import shutil
 import signal
@@ -39,6 +39,38 @@ class Turnover:
             getattr(self.faults, "strike_" + how)([node])
             time.sleep(gap * self.dice.uniform(0.5, 1.5))
             self.faults.heal()
+        self.recover(True)
+
+    def starved(self) -> None:
+        """One node is starved for good. Once it is called slow, it or another is lost too. Jobs must end meanwhile."""
+        self.recover(True)
+        faults, dice, slow = self.faults, self.dice, self.dice.choice(self.plain_nodes())
+        faults.note("lasting starvation", [slow])
+        faults.strike_starve([slow])
+        for _ in range(20):
+            self.mapped_job() if len(self.users.unfinished()) < 6 else time.sleep(0.5)
+            listed = self.client.overview().get("nodes", [])
+            if any(each["address"] == f"{slow.ip}:{PORT}" and each["standing"] == "slow" for each in listed):
+                break
+        lost, how = dice.choice([slow, *self.lab.nodes]), dice.choice(["kill", "power"])
+        faults.note("starved, and " + how, [lost])
+        getattr(faults, "strike_" + how)([lost])
+        self.drain([15, 377], "beside a starved node and a lost one", requests_too=False)
+        self.recover(True)
+
+    def throttled(self) -> None:
+        """The store refuses many requests, so that nodes join theirs. Nodes are lost in turn meanwhile."""
+        self.recover(True)
+        faults, dice = self.faults, self.dice
+        for _ in range(4):
+            faults.note("throttled store")
+            self.lab.store.behave(["busy", "busy", "slow"], dice.choice([0.3, 0.6]), self.lab.nodes)
+            self.see_through([self.submitted(dice.choice([kind for kind in self.users.kinds if "served" in kind]))])
+            time.sleep(dice.choice([0.5, 1.5, 3]))
+            faults.note(how := dice.choice(["kill", "power", "pause", "split"]), nodes := faults.some(1))
+            getattr(faults, "strike_" + how)(nodes)
+            time.sleep(dice.choice([1, 3]))
+            faults.heal()
         self.recover(True)
 
     def number_of(self, node):
