@@ -372,7 +372,7 @@ bool Nodes::any_checking() const {
   const Duration now = watch_.now();
   for (NodeId node = 0; node < facts_.size(); ++node) {
     if (view().alive(node) && !facts_[node].status.ready &&
-        (lines_[node].lacks_only_backlog || now - lines_[node].checking_since < checking_max) &&
+        (lines_[node].has_backlog || now - lines_[node].checking_since < checking_max) &&
         !facts_[node].steadiness.is_restless(now))
       return true;
   }

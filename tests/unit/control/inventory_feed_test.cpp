@@ -137,5 +137,28 @@ TEST(InventoryFeed, ANewCoordinatorTendsRunningJobsBeforeItHasCountedThoseThatAr
   EXPECT_EQ(count_orders(1), 0U);
 }
 
+// After a large cluster has restarted, the checks of its disks and its backlogs may both last for minutes.
+TEST(InventoryFeed, NothingIsCalledLostWhileNodesThatCheckTheirDisksHaveBacklogs) {
+  Cluster cluster(3);
+  cluster.submit(1, 6, 1);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 60s));
+  cluster.world.fabric.tap = [](auto, auto, platform::Channel channel, Bytes& frame) {
+    std::optional<Message> message = channel == platform::Channel::control ? decode(frame) : std::nullopt;
+    auto* bundle = message ? std::get_if<Bundle>(&*message) : nullptr;
+    if (bundle == nullptr) return true;
+    for (Report& report : bundle->reports) {
+      report.disk.checked = false;
+      report.inventory = {.has_backlog = true};
+    }
+    frame = encode(*message);
+    return true;
+  };
+  cluster.nodes[cluster.view().coordinator].machine->lose_power();
+  cluster.world.run_for(90s);
+  const JobStatus status = cluster.status(1);
+  EXPECT_EQ(status.reason, "nodes are checking their disks");
+  EXPECT_FALSE(status.shortage);
+}
+
 }  // namespace
 }  // namespace tidewright::control
