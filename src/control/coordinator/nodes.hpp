@@ -62,7 +62,8 @@ class Nodes {
 
   // Whether every living node has told all that it holds.
   bool all_ready() const;  // but for the backlogs of their inventories
-  // Whether one that joined lately has not. These two leave out those that keep coming and going.
+  // Whether one that joined lately, or has a backlog, has not. These two leave out those that keep coming and
+  // going.
   bool any_checking() const;
   // Whether a living node is partway through such a backlog, so that jobs that have ended may seem to lack
   // chunks.

@@ -69,5 +69,30 @@ TEST(Starved, AnyMachineMayBeLostWhileItsWorkMoves) {
   }
 }
 
+TEST(Starved, MachinesCarryOnIfAllTheOthersAreLost) {
+  constexpr NodeId other = 0;  // the coordinator, since a successor would try both again
+  Scenario scenario = on_files();
+  scenario.costs.step_ns /= 2;
+  scenario.extra_time = 10min;
+  bool are_alone = false;
+  std::set<std::int64_t> seconds_with_visits;  // while both are slow
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    stage.world.after(1s, [stage] {
+      for (const NodeId node : {starved, other})
+        stage.cluster.machine(node).latest().loop.cores().set_share(0.25);
+    });
+    stage.cluster.on_work = [&, stage](const traversal::Work& work) {
+      if (!work.view || work.view->present(starved) || work.view->present(other)) return;
+      if (!work.visits.empty()) seconds_with_visits.insert(stage.world.now() / 1s);
+      if (std::exchange(are_alone, true)) return;
+      for (NodeId node = 0; node < 12; ++node)
+        if (node != starved && node != other)
+          stage.world.after(0s, [stage, node] { stage.cluster.machine(node).lose_power(); });
+    };
+  }));
+  for (std::int64_t second = 5; second < 25; ++second)
+    EXPECT_TRUE(seconds_with_visits.contains(second)) << second;
+}
+
 }  // namespace
 }  // namespace tidewright::sim
