@@ -41,3 +41,7 @@ Of a mean machine's 1,520 core-seconds, the workers used 315, the node 278, the 
 Which machines those are changes within tens of seconds. Nothing failed.
 
 So machines mostly waited, and we [changed how they coordinate](starved-machines.md).
+
+## The second table
+
+**The questions,** written before the run. Where does the time go now? How does that compare with 0.13.0 on the same machines? And does it hold for two members on 255 machines, which have all the 2,048 cores that can be rented?
