@@ -16,9 +16,9 @@ constexpr Duration settled_after =
     10s;  // a home that turns slow later than this was not made so by a new shard
 // Moved shards fall behind, and all the others wait for them. A slow home costs less than that in this time.
 constexpr Duration passing_slowness = 2s, passing_lateness = 5s;
-// What must be left, to move shards from a starved home. That holds their pool up for some seconds.
-constexpr std::uint32_t legs_worth_a_move = 6;
-constexpr Duration time_worth_a_move = 30s;
+// Of a starved home: how far it is behind, and what is left. It often catches up, and a move holds its pool
+// up for seconds.
+constexpr std::uint32_t legs_behind_for_a_move = 12, legs_worth_a_move = 6;
 
 // The nodes of a zone fail together, but are found absent one after another. These are the present ones that
 // have not been heard since one of their zone fell silent, unless that is most of the cluster.
@@ -462,9 +462,8 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     const std::uint32_t stored = std::min(first_leg, catalog.cover(index).first_single);
     foremost = std::max(foremost, stored);
     const bool may_move = seen.homes.size() == 1 && !seen.ordered && first_leg + 2 < legs;
-    const bool lags = may_move && weights[seen.homes.front()] < 1 && stored + 2 <= foremost &&
-                      foremost + legs_worth_a_move <= legs &&
-                      (legs - foremost) * leg_time_ >= time_worth_a_move;
+    const bool lags = may_move && weights[seen.homes.front()] < 1 &&
+                      stored + legs_behind_for_a_move <= foremost && foremost + legs_worth_a_move <= legs;
     if (!homeless && !(spread && may_move) && !lags) continue;
     const std::uint32_t pool = chooser_of[pools.of_member(outline_.member_of_shard(index))];
     std::optional<Chooser>& chooser = choosers[pool];
