@@ -46,8 +46,8 @@ The bottleneck moved twice.
 The even day took 10.8 and 11.3 s, for 15.2 on the first cluster.
 
 - Efficiency, a task's processor time over its wall time, missed the worst machines. One had 0.7 of the median's, yet its loop was full for the whole job, since its processor seconds were themselves slow.
-- Every run that moved a starved home's shards nearly stood still for 3 to 4 s, while their particles went through old wind again. So shards now move only with 30 s left.
-- The bound on the starved was always reached, partly by sound hot owners. On equal machines that would waste a sixth of them. So a full loop counts only against a machine that is also somewhat less efficient. That came after these runs.
+- Every run that moved a starved home's shards nearly stood still for 3 to 4 s, while their particles went through old wind again. We first allowed moves only with 30 s left. A thirty-day job then had a dozen, and each one's roll call kept few legs open for 30 s: [172 s, for 152](where-the-time-goes.md#the-second-table). So a home must now be twelve legs behind. A job with memory for fewer open legs goes at its slowest home's pace.
+- The bound on the starved was always reached, partly by sound hot owners. On equal machines that would waste a sixth of them. So a full loop counts only against a machine that is also somewhat less efficient. That came after these runs, and is in the later thirty-day ones.
 - A profile of a sound node had no peak. Waking threads took a sixth of it, as is usual in a virtual machine.
 
 ## What was chosen

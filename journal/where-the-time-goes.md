@@ -45,3 +45,44 @@ So machines mostly waited, and we [changed how they coordinate](starved-machines
 ## The second table
 
 **The questions,** written before the run. Where does the time go now? How does that compare with 0.13.0 on the same machines? And does it hold for two members on 255 machines, which have all the 2,048 cores that can be rented?
+
+The new machines were of the same kind. These ran in this order, each after a job of one day.
+
+| `member --hours 720` on 102 machines, one run each | Seconds | Steps repeated |
+|---|---|---|
+| d41015f1, which moved a starved home's shards once it was two legs behind | 172 | 0.5% |
+| 0.13.0 | 240 | 0.1% |
+| **ec556da2**, which waits for twelve | **152** | None to speak of |
+
+**That is 1.6 times 0.13.0's speed, and four times the limit.** The limit is now 37 s, since the workers used 41 ns a step. The aims were 55 s and twice 0.13.0. On quieter hosts 0.11.0 once took 92 s, so figures from different clusters say little.
+
+The last column is two members for five days on 255 machines, which took 22.2 s for a limit of 4.8. Thirty days did not fit in what we could still rent.
+
+| Seconds: half of the machines, 90%, the last | Thirty days on 102 | Five days on 255 |
+|---|---|---|
+| `submit` returns | 0.4 | 1.2 |
+| First step. Starved machines begin late or never | 0.9, 1.4, 18 | 3.0, 3.0, never |
+| Half of its steps | 61, 71, 125 | 9.6, 12.5, never |
+| All its steps | 145.7, 146.6, 147.0 | 19.3, 19.8, not known |
+| All stored | 150.9, 151.4, 152.4 | 20.3, 21.7, 22.4 |
+| A request for wind, ms: the median machine's typical one and slowest 1% | 20, 740 | Not fetched |
+
+| Percent of threads' time, until 90% had ended: mean, and median machine | Thirty days on 102 | Five days on 255 |
+|---|---|---|
+| Stepping | 49, 56 | 47, 52 |
+| Sorting and sealing results | 7, 8 | 8, 8 |
+| Waiting for wind | 15, 16 | 14, 14 |
+| Waiting for nodes that are behind | 12, 12 | 10, 11 |
+| With no particles, mostly on machines that are called starved | 16, 0 | 22, 10 |
+| Waiting for storage or the network | 0 | 0 |
+
+Of a mean machine's 1,220 core-seconds in the thirty days, the workers used 293, the node 237, the tunnel and the agent 101, and the archive 10. The host took 137, and 439 were idle. Its disk was busy for 9 s, and it sent 14 GB.
+
+**Why the last were last.** The last tenth took fewer steps than the mean, and needed 90 ns for one where the median needed 72, so they are slower machines. After them came 4 s in which stragglers waited for one machine's wind.
+
+## What stands in the way
+
+1. **Processor time beside the steps.** The node and the tunnel use more than the workers do. With no waiting at all and nothing stolen, these 640 core-seconds would take 80 s. So 55 s needs less work for each record and byte, and not only better balance.
+2. **One event loop.** The mean loop is 46% busy, so a machine of half the speed is full. At nearly every moment some loop was over 80% busy, and the job's pace swung between 1 and 8 billion steps a second with it.
+3. **A sixth of the machines step nothing,** and some other machine is then the slowest. [Calling them starved](starved-machines.md) is a coarse cure. A second reader for a late owner's wind, asked after tens of milliseconds, would be a finer one.
+4. **Hops.** There were 91 cuts, and a particle hopped 115 times, a third of those by cuts. Machines sent 1,470 GB, where the results need 690.
