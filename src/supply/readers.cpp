@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/arithmetic.hpp"
 #include "field/rings/ring_parts.hpp"
 
 namespace tidewright::supply {
@@ -13,6 +14,10 @@ namespace {
 // Neighbouring slabs go to one reader, who can read them at once, up to this much of each variable.
 constexpr std::size_t run_bytes_max = 512 * KiB;
 constexpr std::size_t runs_per_snapshot_min = 16;
+// On one level. Strips send all wind between nodes, so larger tiles than this are read by their owners.
+constexpr std::size_t small_tile_level_bytes = 128 * KiB, strip_level_bytes = 512 * KiB;
+// Each node has two to eight tiles, and should have a strip too.
+constexpr std::size_t tiles_per_strip_max = 4;
 // Where each snapshot and member begins. Multiples of these, in turns of the span, stay far apart.
 constexpr double snapshot_turn = 0.618034, member_turn = 0.414214;
 
@@ -74,7 +79,30 @@ std::optional<field::Index> Readers::cell_in_tile(const field::Slabs& slabs) con
   return cell;
 }
 
-bool Readers::share_tile(field::SlabKey a, field::SlabKey b) const {
+// Its strip's number, if it has one.
+std::optional<std::uint64_t> Readers::strip_of(const field::Slabs& slabs) const {
+  const field::Layout& layout = slabs.layout();
+  const std::size_t row_bytes = layout.slab[0] * sizeof(float);
+  if (!layout.seams || !grid_.has_owners() || grid_.tile[1] * row_bytes >= small_tile_level_bytes ||
+      !platform::is_in_bucket(slabs.file().path))
+    return std::nullopt;
+  const field::Index& counts = slabs.counts();
+  const std::uint64_t across = std::min<std::uint64_t>(
+      divide_up((field_.axes[1].cells() + 1) * row_bytes, strip_level_bytes), counts[1]);
+  std::uint64_t tiles = 1;
+  for (int axis = 0; axis < 3; ++axis)
+    tiles *= divide_up(std::max(field_.axes[axis].cells(), 1), grid_.tile[axis]);
+  const std::uint64_t strips = across * counts[2];
+  if (strips * field_.wind_components * tiles_per_strip_max < tiles) return std::nullopt;
+  const field::SlabKey key = slabs.leader();
+  const field::Index place = slabs.place_of(key.slab);
+  const std::uint64_t before =
+      key.variable < field_.wind_components ? key.variable * strips : name_hashes_[key.variable] >> 48;
+  return before + place[2] * across + place[1] * across / counts[1];
+}
+
+bool Readers::share_reader(field::SlabKey a, field::SlabKey b) const {
+  if (const auto strip = strip_of(field::Slabs(field_, a))) return strip == strip_of(field::Slabs(field_, b));
   const auto one = cell_in_tile(field::Slabs(field_, a)), other = cell_in_tile(field::Slabs(field_, b));
   return one && other && std::ranges::all_of(std::array{0, 1, 2}, [&](int axis) {
            return (*one)[axis] / grid_.tile[axis] == (*other)[axis] / grid_.tile[axis];
@@ -123,6 +151,11 @@ const job::Ownership& Readers::owners_of(std::uint32_t member, const membership:
 
 NodeId Readers::among(const field::Slabs& slabs, const job::Ownership& owners,
                       const placement::NodeFilter& can_read) const {
+  if (const std::optional<std::uint64_t> strip = strip_of(slabs)) {
+    const std::uint32_t member = slabs.leader().member;
+    const auto start = static_cast<std::uint64_t>(owners.span.size() * std::fmod(member * member_turn, 1));
+    return placement::node_in_turn(start + *strip, mix(*strip, member), owners, can_read);
+  }
   if (const std::optional<field::Index> cell = cell_in_tile(slabs))
     return placement::owner_of(grid_, slabs.leader().member, *cell, owners, can_read);
   const std::uint64_t turn = turn_of(slabs, owners.span.size());

@@ -3,6 +3,10 @@
 //
 // The owner of a tile reads the slabs in it. Pieces that are much larger than a tile, such as whole levels,
 // go to the member's nodes in turn, and each snapshot begins elsewhere.
+//
+// A bucket bills each request, and a small tile of a plain file takes a short one for each level. So there a
+// node reads strips: many tiles' rows on a few levels, which lie together in the file. A strip keeps its reader
+// from snapshot to snapshot, who thus knows which of its slabs will be asked for.
 #pragma once
 
 #include "field/slab.hpp"
@@ -33,13 +37,14 @@ class Readers {
   // One of the member's first nodes, by the hash alone. no_node if none can serve.
   NodeId drawn_for(std::uint32_t member, std::uint64_t hash, const membership::View& view,
                    const placement::NodeFilter& can_serve) const;
-  // Whether both lie in one tile, and so have the same reader in every view.
-  bool share_tile(field::SlabKey a, field::SlabKey b) const;
+  // Whether both lie in one tile or strip, and so have the same reader in every view.
+  bool share_reader(field::SlabKey a, field::SlabKey b) const;
 
  private:
   const job::Ownership& first_owners(std::uint32_t member, std::uint32_t together,
                                      const membership::View& view) const;
   std::optional<field::Index> cell_in_tile(const field::Slabs& slabs) const;
+  std::optional<std::uint64_t> strip_of(const field::Slabs& slabs) const;
   std::uint64_t turn_of(const field::Slabs& slabs, double nodes) const;
 
   const job::Job& job_;

@@ -183,7 +183,7 @@ void SlabLoader::add_neighbours(Read& read, Queue& queue, field::SlabKey first) 
   const auto add = [&](std::uint32_t slab, std::size_t bytes_max) {
     const field::SlabKey key{first.member, first.snapshot, first.variable, slab};
     const auto wanted = queue.wanted.find(key);
-    if (wanted == queue.wanted.end() && !(queue.is_expected(key) && queue.readers.share_tile(key, beside)))
+    if (wanted == queue.wanted.end() && !(queue.is_expected(key) && queue.readers.share_reader(key, beside)))
       return false;
     const SlabId id = wanted != queue.wanted.end() ? wanted->second.id : queue.shelf->identity_of(key);
     return !being_read_.contains(id) && !cache_.contains(id) && read.keys.size() < batch_slabs_wanted &&

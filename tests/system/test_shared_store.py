@@ -80,6 +80,16 @@ def test_nodes_join_their_requests_while_those_are_limited_and_outlast_a_loss(st
     assert "join their ranges" in (cluster.node_folder(0) / "log").read_text()
 
 
+def test_a_bucket_that_refuses_nothing_gets_long_requests(start_cluster, programs, archive):
+    with serving(programs / "store", archive[0], "first_ms=20:30") as port:
+        env = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}", "AWS_NO_SIGN_REQUEST": "true"}
+        cluster = start_cluster(4, env=env)
+        (job := programs / "bucket.toml").write_text(JOB.format(url="s3:/"))
+        job_id = cluster("submit", job, env=env).stdout.strip()
+        assert cluster.wait(job_id)["digest"] == archive[1]
+        assert counts(port)["requests"] < WIND_BYTES / 100_000  # a tile has 60 kB on each level
+
+
 def test_a_node_that_was_away_gets_its_wind_from_the_disks_of_its_heirs(start_cluster, programs, archive):
     cluster = start_cluster(4, cache_disk="400MiB")
 
