@@ -5,8 +5,8 @@
 // go to the member's nodes in turn, and each snapshot begins elsewhere.
 //
 // A bucket bills each request, and a small tile of a plain file takes a short one for each level. So there a
-// node reads strips: many tiles' rows on a few levels, which lie together in the file. A strip keeps its
-// reader from snapshot to snapshot, who thus knows which of its slabs will be asked for.
+// node reads strips: many tiles' rows on a few levels, which lie together in the file. A strip keeps its reader
+// from snapshot to snapshot, who thus knows which of its slabs will be asked for.
 #pragma once
 
 #include "field/slab.hpp"
@@ -39,7 +39,6 @@ class Readers {
                    const placement::NodeFilter& can_serve) const;
   // Whether both lie in one tile or strip, and so have the same reader in every view.
   bool share_reader(field::SlabKey a, field::SlabKey b) const;
-  bool is_in_strip(field::SlabKey slab) const { return strip_of(field::Slabs(field_, slab)).has_value(); }
 
  private:
   const job::Ownership& first_owners(std::uint32_t member, std::uint32_t together,

@@ -18,9 +18,8 @@ constexpr std::size_t batch_bytes_wanted = 2 * MiB, scattered_batch_bytes_max = 
 constexpr std::size_t mates_min = 256, bytes_for_each_mate = 16, batch_slabs_wanted = 1024,
                       all_slabs_max = 16'384;
 
-// Askers are seldom further apart than so many snapshots: those of a tile, and those of a strip, who are
-// spread over the whole field.
-constexpr std::int64_t demand_life = 4, strip_demand_life = 24;
+// Askers are seldom further apart than so many snapshots.
+constexpr std::int64_t demand_life = 4;
 
 // Time is counted in ticks, so that our own pause is not held against the source. A read has hung when
 // nothing has come for any read of its job for a while, or for itself for much longer. A large one is given
@@ -44,7 +43,7 @@ bool SlabLoader::Queue::is_expected(field::SlabKey key) const {
   const auto found = in_demand_at.find({key.member, key.variable, key.slab});
   if (found == in_demand_at.end()) return false;
   const std::int64_t since = (std::int64_t{key.snapshot} - found->second) * (shelf->backward() ? -1 : 1);
-  return since > 0 && (since <= demand_life || (since <= strip_demand_life && readers.is_in_strip(key)));
+  return since > 0 && since <= demand_life;
 }
 
 SlabLoader::SlabLoader(platform::Platform platform, SlabCache& cache, unsigned threads, Listener listener)
