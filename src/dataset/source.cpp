@@ -54,6 +54,12 @@ Result<> Source::paste(BrickKey key, std::vector<Part> parts, float* values, boo
   for (const SlabKey slab : wanted) bytes += field::Slabs(bricks_.field(), slab).bytes();
   if (bytes <= bytes_max_ / 2)
     std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.slab.slab; });
+  // Nor do several wait for one slab of a server, while other slabs have not been asked for.
+  if (std::set<SlabKey> seen; bytes <= bytes_max_ / 2 && is_remote(bricks_.field().files)) {
+    std::vector<Part> firsts, others;
+    for (const Part& part : parts) (seen.insert(part.slab).second ? firsts : others).push_back(part);
+    std::ranges::copy(others, std::ranges::copy(firsts, parts.begin()).out);
+  }
   return try_in_parallel(
       parts.size(), threads_,
       [&](std::size_t i) {
