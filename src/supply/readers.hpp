@@ -5,8 +5,8 @@
 // go to the member's nodes in turn, and each snapshot begins elsewhere.
 //
 // A bucket bills each request, and a small tile of a plain file takes a short one for each level. So there a
-// node reads strips: many tiles' rows on a few levels, which lie together in the file. A strip keeps its reader
-// from snapshot to snapshot, who thus knows which of its slabs will be asked for.
+// node reads strips: many tiles' rows on a few levels, which lie together in the file. A strip keeps its
+// reader from snapshot to snapshot, who thus knows which of its slabs will be asked for.
 #pragma once
 
 #include "field/slab.hpp"
