@@ -41,6 +41,6 @@ So were these:
 - Without turbulence, dry loss is of first order in the step. At 1 cm/s the simple boundary layer kept 0.46, 0.47 and 0.59 at 2, 10 and 60 min. For 16 µm dust, backward was 13% under forward at 10 min, and 4% at 3 min. The manual now warns of long steps.
 - `periods = "running"` is believed. If the total is reset after all, that interval's rain is lost, and the job fails only where it falls by over 1 mm/h.
 - Lagged members' totals need that key, though each member's files give its periods.
-- A physics of one's own with a `diameter` but no `density` does not settle, and is not refused, since it may have its own law.
+- A physics of one's own with a `diameter` but no `density` is now refused if it uses the dispersion, unless its C++ asks for the diameter itself. Diameters from a seed file or an earlier job are not, since they may only be carried along.
 - A file whose own `positive` or standard name is false after an edit cannot be told from a true one.
 - Heat and stress are still read in the step's middle.

@@ -48,20 +48,38 @@ void check_dispersion(const Section& parameters, const Job& job) {
   }
 }
 
-}  // namespace
+bool is_dispersing_program(const Physics& physics) {
+  return physics.program.find("\"disperse\"") != std::string::npos;
+}
 
-// A program has its parameters in the text of its call, which is JSON within JSON.
-bool deposits(const Physics& physics) {
-  const bool is_program = physics.program.find("\"disperse\"") != std::string::npos;
+bool has_dispersion(const Physics& physics) {
   const std::string_view library(reinterpret_cast<const char*>(physics.library.data()),
                                  physics.library.size());
-  if (!is_program && physics.builtin != "atmosphere" && library.find(detail::dispersion_mark) == library.npos)
-    return false;
-  return std::ranges::any_of(
-      std::array{"density", "dry_velocity", "surface_resistance", "rain"}, [&](const char* name) {
-        return is_program ? physics.program.find(fmt::format(R"(\"{}\":)", name)) != std::string::npos
-                          : physics.parameters.contains(name);
-      });
+  return is_dispersing_program(physics) || physics.builtin == "atmosphere" ||
+         library.find(detail::dispersion_mark) != library.npos;
+}
+
+// A program has its parameters in the text of its call, which is JSON within JSON.
+bool dispersion_is_given(const Physics& physics, const char* name) {
+  return is_dispersing_program(physics)
+             ? physics.program.find(fmt::format(R"(\"{}\":)", name)) != std::string::npos
+             : physics.parameters.contains(name);
+}
+
+}  // namespace
+
+bool deposits(const Physics& physics) {
+  return has_dispersion(physics) &&
+         std::ranges::any_of(std::array{"density", "dry_velocity", "surface_resistance", "rain"},
+                             [&](const char* name) { return dispersion_is_given(physics, name); });
+}
+
+bool ignores_diameters(const Job& job) {
+  const bool has_diameters = job.physics.parameters.contains("diameter") ||
+                             std::ranges::any_of(job.seeding.releases, [](const Release& each) {
+                               return each.diameter.has_value();
+                             });
+  return has_diameters && has_dispersion(job.physics) && !dispersion_is_given(job.physics, "density");
 }
 
 bool disperses(const Physics& physics) {

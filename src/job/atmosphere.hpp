@@ -12,6 +12,8 @@ std::string why_not_above_ground(const field::Variable& variable);
 
 // Whether a tw::Dispersion takes mass from its particles.
 bool deposits(const Physics& physics);
+// Whether a parameter or a release gives diameters, and a tw::Dispersion has no density to settle them by.
+bool ignores_diameters(const Job& job);
 
 // For any physics but the built-in one, the rest do nothing.
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/wire.hpp"
+#include "job/atmosphere.hpp"
 #include "job/grids.hpp"
 #include "job/job_file.hpp"
 #include "job/starting_units.hpp"
@@ -132,6 +133,15 @@ void drop_starting_values(job::Submission& submission) {
   for (job::Seed& seed : submission.seeds) seed.values = std::vector<double>();
 }
 
+// A C++ physics that does so may have a law of its own. A program always has that keyword.
+bool asks_for_diameter(const job::Job& job, const Findings& findings) {
+  const std::vector<std::string>& columns = job.seeding.columns;
+  const auto column = static_cast<std::size_t>(std::ranges::find(columns, "diameter") - columns.begin());
+  return is_native(job.physics) &&
+         ((column < findings.values_taken.size() && findings.values_taken[column] != 0) ||
+          std::ranges::count(findings.parameters_asked, "diameter") > 0);
+}
+
 Result<> finish_preparing(job::Submission& submission, Compilation* compilation, Confinement confinement) {
   job::Physics& physics = submission.job.physics;
   physics.columns.clear();
@@ -163,6 +173,11 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
       return probe(submission, trajectory, confinement, bricks, source, false).map_error(blame);
     }));
   }
+  if (job::ignores_diameters(submission.job) && !asks_for_diameter(submission.job, *findings))
+    return bad_input(
+        "physics.parameters: diameter needs the particles' density too, or they would not settle; add one "
+        "such "
+        "as density = 2500, or give the size another name if you have a law of your own");
   TW_TRY(job::complete_grids(submission.job));
   job::warn_of_unseen_decay(submission.job);
   for (const auto& [name, value] : physics.parameters) {

@@ -90,6 +90,31 @@ def test_a_users_physics_has_them_too(tmp_path, source):
         assert len(got.columns) == len(wanted.columns) - 2 and got.equals(wanted[got.columns])
 
 
+@pytest.mark.parametrize("source", ["batch.cpp", "ash.py"])
+def test_a_users_physics_needs_a_density_for_its_diameters(tmp_path, source):
+    (tmp_path / source).write_text(SOURCES[source])
+    job = study(tmp_path, {"source": source})
+    keys = tomllib.loads(job.read_text())
+    parameters, release = keys["physics"]["parameters"], keys["release"][0]
+
+    def said(expect):
+        job.write_text(tomli_w.dumps(keys))
+        return tidewright("reference", job, expect=expect).stderr
+
+    del parameters["density"]
+    assert "needs the particles' density" in said(2)
+    del release["diameter"]
+    said(0)
+    parameters["diameter"] = 1e-5
+    assert ("needs the particles' density" if source.endswith(".cpp") else "diameter has no use") in said(2)
+    if source.endswith(".cpp"):  # one that asks for it may have a law of its own
+        release["diameter"] = parameters.pop("diameter")
+        (tmp_path / source).write_text(
+            SOURCES[source].replace("dispersion.parcel(start)", '{1, start.number("diameter")}')
+        )
+        said(0)
+
+
 def test_from_python(tmp_path):
     study(tmp_path)
     options = {key: each for key, each in FIELD.items() if key != "scalars"}
