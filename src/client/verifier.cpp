@@ -12,7 +12,8 @@ constexpr std::size_t calls_max = 32;
 constexpr auto tick_interval = 500ms;
 constexpr std::uint32_t silent_ticks_max = 10;
 constexpr std::uint32_t busy_ticks_max = 600;
-// A disk that hangs is awaited for as long as the cluster counts it, but only if its copies are needed.
+// A disk that hangs is awaited for as long as the cluster counts it, but only if its copies are needed. So is
+// a node that keeps restarting.
 constexpr auto needed_stall_max = 60s, needless_stall_max = 10s;
 
 }  // namespace
@@ -129,7 +130,9 @@ void Verifier::tick() {
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     Call& call = entry->second;
     if (++call.silent_ticks > silent_ticks_max || ++call.ticks > busy_ticks_max ||
-        hangs(call, needed_stall_max) || (can_do_without && lags(*entry))) {
+        hangs(call, needed_stall_max) ||
+        (may_restart(call) && call.ticks * tick_interval >= needed_stall_max) ||
+        (can_do_without && lags(*entry))) {
       counts_.silent.push_back(call.address);
       entry = calls_.erase(entry);
     } else {

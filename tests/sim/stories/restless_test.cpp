@@ -68,6 +68,27 @@ TEST(Restless, VerifyDoesNotWaitForANodeThatKeepsRestarting) {
   });
 }
 
+TEST(Restless, VerifyNamesARestartingNodeIfItsCopiesAreNeeded) {
+  const auto script = [](Operator& it) {
+    ASSERT_TRUE(it.await_done());
+    ASSERT_TRUE(it.await([&] { return it.copies() >= 3; }));
+    it.stage.world.conditions.disk.latency = 20ms;
+    const auto slow_down = [stage = it.stage] {
+      if (Process* process = stage.cluster.machine(2).running()) process->disk.slow_down(25);
+    };
+    for (Duration at = 0s; at < 400s; at += 100ms) it.stage.world.after(at, slow_down);
+    it.stage.world.after(100ms, [stage = it.stage] { keep_restarting(stage, 2, 250ms, 1s); });
+    it.stage.cluster.machine(1).kill();
+    const Duration began = it.stage.world.now();
+    const client::Verification found = client::Results::open(it.client, it.id).value().verify().value();
+    EXPECT_LT((it.stage.world.now() - began) / 1s, 140);
+    EXPECT_FALSE(found.sound());
+    EXPECT_EQ(std::ranges::count(found.silent, it.addresses({2})[0]), 1);
+    it.stage.cluster.start(1);
+  };
+  operate(in_zones(3, 0), script, 170s);
+}
+
 TEST(Restless, ARestartingNodeHoldsUpNeitherADrainNorAnAnswer) {
   operate(in_zones(5, 0), [](Operator& it) {
     ASSERT_TRUE(it.await_done());
