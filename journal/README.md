@@ -25,6 +25,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Thirty nodes to a core](thirty-nodes-to-a-core.md), and [a thousand local nodes again](a-thousand-local-nodes.md)
 - [Shards take turns at telling that they have grown](inventories-in-turns.md)
 - [A new coordinator hears of stored jobs last](the-backlog-of-inventories.md)
+- [Starvation, churn, backlogs and passed wind: an independent review](the-protocols-of-0.16.0-reviewed.md)
 - [The scale model, after network threads](the-simulator-after-network-threads.md)
 - [Particles carry on, and lost work is redone by one rule](one-rule-for-lost-work.md)
 - [Members share the nodes by the work that they have left](members-share-the-nodes.md)

@@ -35,7 +35,7 @@ Only a shard of which this coordinator has heard nothing may wait, and one that 
 A successor gets the backlog once it has heard all nodes, unless one round would carry it. So a small cluster behaves as before, and the simulator's seeds would never reach the new state.
 We therefore also ran 240 seeds and 137 stories with a window of one shard. One story failed: at first every coordinator waited so, and after a restart results came only in 10 s. Now only a successor does.
 
-**The price.** Stored jobs are `repairing`, and cannot be read or mended, until the backlog is through.
+**The price.** Stored jobs are `repairing`, and cannot be mended, until the backlog is through. [Readers ask the nodes](the-protocols-of-0.16.0-reviewed.md) meanwhile.
 
 A done job's digest was also summed over all its shards after every bundle that touched one. That was 42% of a profile while spare copies were made. It is now a running total.
 
