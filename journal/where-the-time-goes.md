@@ -86,3 +86,22 @@ Of a mean machine's 1,220 core-seconds in the thirty days, the workers used 293,
 2. **One event loop.** The mean loop is 46% busy, so a machine of half the speed is full. At nearly every moment some loop was over 80% busy, and the job's pace swung between 1 and 8 billion steps a second with it.
 3. **A sixth of the machines step nothing,** and some other machine is then the slowest. [Calling them starved](starved-machines.md) is a coarse cure. A second reader for a late owner's wind, asked after tens of milliseconds, would be a finer one.
 4. **Hops.** There were 91 cuts, and a particle hopped 115 times, a third of those by cuts. Machines sent 1,470 GB, where the results need 690.
+
+## On one machine
+
+0.16.0 is hardly faster than 0.15.0 on 32 cores. Three runs in turn, shortly before the last changes, gave these seconds. The host took time from the second run of 0.15.0.
+
+| | 0.15.0 | 0.16.0 |
+|---|---|---|
+| `slice` | 11.7, 8.7, 8.8 | 10.0, 8.9, 8.6 |
+| `slice --even` | 14.1, 11.2, 11.6 | 10.6, 11.2, 11.2 |
+| The unequal ensemble on 16 nodes | 17.1, 22.3, 12.8 | 14.1, 12.5, 12.1 |
+
+0.15.0 beside 0.13.0 had these figures.
+
+| Seconds | 0.13.0 | 0.15.0 | Gain by medians (aim) | Processor seconds |
+|---|---|---|---|---|
+| `slice` | 17.3, 14.2, 12.8 | 12.4, 10.1, 8.9 | 1.41 (2.2) | 405 to 280 |
+| `slice --even` | 20.0, 17.6, 14.8 | 14.3, 12.6, 11.3 | 1.39 (2.2) | 463 to 326 |
+| That, with `--nodes 2 --threads 16` | 19.9, 17.4, 16.6 | 14.7, 12.6, 13.3 | 1.31 (2.2) | 447 to 320 |
+| `slice --members 8 --unequal --hours 48 --nodes 16 --threads 2` | 20.5, 21.1, 22.0 | 16.2, 14.6, 14.7 | 1.44 (2.2) | 557 to 395 |
