@@ -142,6 +142,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The promise checks of 0.10.0](promise-checks-of-0.10.0.md)
 - [The promise checks of 0.11.0](promise-checks-of-0.11.0.md)
 - [The promise checks of 0.15.0](promise-checks-of-0.15.0.md)
+- [The promise checks of 0.16.0](promise-checks-of-0.16.0.md)
 - [The scripts of old bugs, on 0.11.0](old-bugs-on-0.11.0.md)
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)

@@ -1,0 +1,86 @@
+# The promise checks of 0.16.0
+
+An independent review, which wrote none of the product, checked the tests that changed since 0.15.0, listed what is newly promised, widened [the promise check](../tests/promises/README.md), and ran it. It found no broken promise.
+
+## A story that began to fail
+
+`Pools.ALostMachinesWorkAndHomesStayInItsPool` failed, and d3e3a82e made its job longer. That is right only if the test was wrong. So we ran both jobs with twelve seeds each, and noted who stepped what, and when.
+
+| | The old job | The new job |
+|---|---|---|
+| The other two pools end | At 3.6 to 3.7 s | After 17 s |
+| A node first steps another pool's member | At 4.2 and 4.5 s in two seeds, and never in ten | At 12.2 to 13.8 s |
+| Only the loser's particles are released again, and its homes stay in its pool | In all | In all |
+
+In the story's own seed the lost node was absent at 3.84 s, pools were joined at 4.36 s, and the first foreign step came at 4.47 s. P354 allows that.
+**The test was wrong.** It raced with the job's end, and the pools that it watched had finished before the loss was even known. Now they work through three seconds of recovery. The assertions, the seed, the fault and the window are the same, so it is stricter.
+We did not look for the commit that tipped the race.
+
+## Other tests that changed, up to b37a0cdc
+
+These verdicts are from reading. No judge changed, no older file in `tests/faults` did, and none was deleted.
+
+| File | Change | Verdict |
+|---|---|---|
+| `sim/stories/losses_test`, `sim/trial/loss_watcher` | Each pool has its own roll | As strict |
+| `sim/scale` | Nodes may be replaced in turn | As strict. Dice are thrown in the same order. |
+| `unit/ledger/outbox_test`, `physics/inspection_test`, `dataset/direction_test`, `traversal/bins_test`; `system/stores`, `test_parquet`, `test_pinned_bits` | New signatures, a column of names, and the version | As strict, with the same numbers and digests |
+| `unit/platform/pace_test`; `system/writable_bucket`, `test_lost_jobs` | A cap on repeats; the gate holds every request; `backup` must name a lost job | Stricter |
+| `system/test_dispersion_inputs` | A centre's name alone no longer gives a heat flux's sign | The product now refuses more, and the test demands that. |
+| `unit/control/starvation_test` | `AtMostAnEighth...` is now `AtMostASixth...` | The body is the same, and its sixteen nodes cannot tell the two apart. |
+| `unit/dataset/layout_test`; `system/test_inputs_kept` | Buckets have no slabs of their own; `export` takes `s3://` and `gs://` | Each lost a case, since that behaviour was changed on purpose. |
+
+## Two promises that were reworded
+
+- **P61** had excepted Zarr in a bucket, which left that case with less than the manual says. It has its old words again. The exception is in the table of promises that bound each other, and P375 says what holds in a bucket.
+- **P65** now allows partial grids. That is the feature, and it is sound: without `--partial` the judge's rule is as it was.
+
+## The check under load
+
+P371 to P381 are new in [the list](../docs/promises.md). No limit, fault or job of the older rounds changed. Nine new planted defects are all caught.
+
+| New | How the check holds it |
+|---|---|
+| Deposits (P371) | The job `ash`: in each grid, the deposit and what is still in the air must add up to the release, within 10⁻¹¹. |
+| Partial grids and samples (P65) | A user asks for them all the time, also in `churn`. Each bin and row must have the reference's bits. |
+| Footprints times fluxes (P374) | The job `towers`, against `reference` |
+| `backup` and `restore` (P370, P381) | The round `saved`. Users read the job while it comes back. |
+| Buckets (P375) | The round `to_bucket`, on a server of our own that may lose its replies |
+| Starved nodes (P377), and joined ranges (P376) | The rounds `starved` and `throttled`. Only the answers are judged, and that jobs end. |
+| Not held | P373, P379, P380, dispersion in C++ and Python, `gs://`, and the pace under churn. Their own tests guard them. |
+
+Two ran at a time on eight cores, at load averages of 40 to 110. Restored jobs count as done too.
+
+| Commit | Seed | Nodes, minutes and options | Faults | Jobs (done) | Million records | Broken |
+|---|---|---|---|---|---|---|
+| d41015f1 | 334890 | 7, 7, the check as it was | 23 | 191 (167) | 76 | None |
+| d41015f1 | 7001, 7002 | 6 and 7; 2 and 9; new rounds | 35 | 167 (153) | 116 | None |
+| 75766835 | 7003 | 9, 10, `--copies 3`, some rounds, jobs with grids | 47 | 140 (122) | 61 | None |
+| 1250a594 | 7004 | 13, 8, `--alone`, some rounds | 52 | 34 (32) | 193 | None |
+| 1250a594 | 7005 | 5, 7, `saved` and `to_bucket`; our own time limit stopped it before the last checks | 32 | 39 (40) | 102 | None |
+| **b37a0cdc, after the last fixes** | 645241 | 7, 15, `--zones 3` | 32 | 381 (335) | 200 | None |
+| **b37a0cdc** | 565257 | 8, 15, `--copies 3`, the new rounds and `churn` | 70 | 256 (231) | 146 | None |
+
+The last two compared 566 partial grids, 69 partial samples, 51 budgets and 33 products. They had five restores with a power cut at the end, four of them after a damaged back-up, and 20 exports to a bucket. Neither drew the rounds `blackout` or `lasting`.
+
+**What these runs do not show.**
+
+- A node that is stopped in turns is mostly called slow for being late. The new verdict, that it is starved, was logged 29 times in 7003 and 7004, and 4 times in 645241. It never was in 565257, despite three such rounds.
+- A prefix may be shorter than an earlier one, so the check would not have caught the short read that 332816ca mended. Nor does it tell the story of [backup-01](bugs/README.md), which is open.
+
+Seeds 7005 and 645241 waited minutes for jobs with 334 legs of three steps, on nodes with 2 to 8 MiB for particles. Those advanced all the time, and their threads waited for storage. We did not time them on 0.15.0.
+
+## Older folders
+
+Each version stored its jobs on five nodes, one job with three copies. It also deleted one and cancelled one. b37a0cdc opened the folders with a sixth node. It then restored the jobs into new clusters, from its own back-up and from a copy of the old folders.
+
+| | 0.13.0: seven jobs | 0.15.0: nine jobs, with samples and a footprint |
+|---|---|---|
+| Opened, and restored both ways | Done and verified, with the same digests and records | The same |
+| Grids | The same digests and sums. In two, empty cells are NaN after lost particles, as since 0.14.0. | The same bits |
+| The deleted job, and the cancelled one | Still deleted; the same prefixes | The same |
+| Traced anew | Three have their old digests. The four that release over a period do not, as 0.14.0's changelog says. | All have their old digests. |
+
+## The scripts of 0.13.0's bugs
+
+Of 34, 32 say that their bug is gone. ops-01b and store-10b gave no verdict, since they do not run `begin`. With that added before their first `submit`, both pass.
