@@ -36,3 +36,9 @@ These were judged by reasoning, and not built.
 ## Numbers
 
 The scripts of all eight pass. With its control and set-up, that of ops-17 now takes 12 s, where `drain` alone had given up after 150 s. That of stall-02 takes 17 s, where the urgent job had not ended after 90 s.
+
+## Repeated steps are no proof that others have the wind
+
+`test_a_filesystem_that_hangs_pauses_its_job_and_no_other` failed once in 0.16.0. A job whose file was gone for all three nodes showed as `running` for 3.7 s, in 2 of 8 runs, and in 4 of 8 with 0.15.0.
+A shard had left a node that lacked the file, and its earlier steps were taken again. Those counted as the others having the wind. The test saw it only if its second job ended within 0.2 s.
+Now only a stored leg or a new foremost step counts, and 12 of 12 runs stayed paused. The price is that a job may show as `paused` until its next leg, while others redo particles that are behind. The test is unchanged.

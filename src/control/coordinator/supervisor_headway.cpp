@@ -70,11 +70,13 @@ void Supervisor::set_aside(const Census& census, std::string reason) {
   set_aside_for_ = std::move(reason);
 }
 
-// Each trial may step as far as the file that is missing, so steps alone do not earn a place.
+// Each trial may step as far as the file that is missing, so steps alone do not earn a place. Nor do they
+// show that other nodes have the wind, since a shard that has moved takes its earlier steps again.
 void Supervisor::note_trial(const Census& census, double share_reached, bool has_moved) {
   if (!traced_) untraced_at_ = census.now;
   const std::uint64_t legs = catalog_.totals().legs_traced;
   const bool is_further = traced_ && (legs > legs_traced_max_ || share_reached > share_reached_max_);
+  unfit_.review(is_further, census.now);
   legs_traced_max_ = traced_ ? std::max(legs, legs_traced_max_) : legs;
   share_reached_max_ = wants_tracing() ? std::max(share_reached, share_reached_max_) : 0;
   const bool is_over = !wants_tracing() || !needs_nodes(census);
@@ -91,7 +93,6 @@ void Supervisor::note_headway(const Census& census, const Leave& leave) {
   const bool is_running = traced_ && reason_to_pause(census, leave).empty();
   const bool is_tried_elsewhere = traced_ && blocker(census, leave.trouble).kind == Blocker::Kind::some_nodes;
   headway_.note(signs, is_running || is_tried_elsewhere, census.now);
-  unfit_.review(headway_.has_advanced(), census.now);
   const double reached =
       wants_tracing() ? share_reached(outline_, catalog_, occupancy(census.view).foremost()) : 0;
   note_trial(census, reached, headway_.has_advanced());
