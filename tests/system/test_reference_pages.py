@@ -80,6 +80,7 @@ def test_the_scans_find_who_crosses_and_who_stays_in_the_arctic(cluster, tmp_pat
     page = runpy.run_path(str(tmp_path / "page.py"), {"tw": tw, "job": job})
     assert [page[name].trajectory.values.tolist() for name in ("crossed", "rose", "paths")] == [[0], [], [2]]
     (tmp_path / "arctic.py").write_text("import tidewright as tw\n" + code[code.index("@tw") : code.index("found =")])
-    in_a_shell(examples("queries", "sh")[0], job, tmp_path)
+    in_a_shell("".join(examples("queries", "sh")[:2]), job, tmp_path)
+    assert xr.load_dataset(tmp_path / "noon.nc").sizes == {"trajectory": 3, "obs": 1}
     assert (tmp_path / "crossed.csv").read_text().splitlines()[1].startswith("0,")
     assert xr.load_dataset(tmp_path / "paths.nc").trajectory.values.tolist() == [2]
