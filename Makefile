@@ -26,6 +26,7 @@ FIRST_SEED_IN_ZONES = 4000000000000
 FIRST_SEED_WITH_A_WARDEN = 5000000000000
 FIRST_SEED_HALF_ALIVE = 6000000000000
 FIRST_SEED_WITH_A_WRECKER = 7000000000000
+FIRST_SEED_ON_SHARED_HOSTS = 8000000000000
 THOUSAND = tests/system/test_thousand_nodes.py
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
 CTEST = ctest -j $(JOBS) --timeout 600 --output-on-failure
@@ -90,6 +91,7 @@ test-sim: built
 	build/bin/tidewright-sim --from $(FIRST_SEED_WITH_A_WARDEN) --seeds $(shell expr $(SEEDS) / 10) -j $(JOBS)
 	build/bin/tidewright-sim --from $(FIRST_SEED_HALF_ALIVE) --seeds $(shell expr $(SEEDS) / 100) -j $(JOBS)
 	build/bin/tidewright-sim --from $(FIRST_SEED_WITH_A_WRECKER) --seeds $(shell expr $(SEEDS) / 5) -j $(JOBS)
+	build/bin/tidewright-sim --from $(FIRST_SEED_ON_SHARED_HOSTS) --seeds $(shell expr $(SEEDS) / 10) -j $(JOBS) --demand-coverage
 
 test-system: test-small-clusters test-thousand-nodes
 

@@ -58,6 +58,13 @@ constexpr std::array rare_events_if_unequal = {
     "seeds in which particles were released again",
 };
 
+constexpr std::array rare_events_on_shared_hosts = {
+    "a fault struck while a starved node was slow",
+    "a starved node was tried again",
+    "seeds in which a job had several pools",
+    "seeds in which bricks were shed by their owners",
+};
+
 // In memory that a child shares with its parent, and so outlives it.
 struct Desk {
   std::uint64_t seed = 0;  // being run
@@ -117,6 +124,8 @@ Findings judge_seed(std::uint64_t seed, bool unequal, bool twice, bool show_logs
 bool is_covered(const Marks& marks, const Sweep& sweep) {
   std::vector<std::string> wanted(rare_events.begin(), rare_events.end());
   if (sweep.unequal) wanted.assign(rare_events_if_unequal.begin(), rare_events_if_unequal.end());
+  if (sweep.first_seed >= first_seed_on_shared_hosts)
+    wanted.assign(rare_events_on_shared_hosts.begin(), rare_events_on_shared_hosts.end());
   for (const Faults::Kind& kind : Faults::kinds())
     wanted.push_back(fmt::format("running job hit by: {}", kind.name));
   std::erase_if(wanted, [&](const std::string& what) { return marks.contains(what); });

@@ -330,6 +330,34 @@ SampleJob draw_unequal_job(Dice dice, bool with_grids) {
   return trace_alone(std::move(submission));
 }
 
+SampleJob draw_job_with_owners(Dice dice, const std::string& name) {
+  const std::uint64_t seconds = dice.between(4, 15), steps = 8 * seconds, members = dice.between(1, 2);
+  const std::uint64_t count = dice.between(40, 600 / members), side = dice.one_of({4, 4, 8});
+  std::vector<std::string> files;
+  for (std::uint32_t member = 0; member < members; ++member)
+    files.push_back(fmt::format("'{}'", wind_files().path(member).string()));
+  std::string text = fmt::format("name = '{}'\n", name);
+  text += fmt::format("field = {{files = [{}], wind = ['u', 'v', 'w'], fastest = 1e6}}\n",
+                      fmt::join(files, ", "));
+  text +=
+      fmt::format("time = {{start = 1970-01-01T00:00:00Z, runtime = {}, step = 0.125, record_every = {}}}\n",
+                  seconds, dice.one_of({0.125, 1.0, 4.0}));
+  text += fmt::format("particles.count = {}\nphysics.name = 'euler'\n", count);
+  if (dice.chance(0.5)) text += "particles.region = [[100, 140], [10, 40], [300, 400]]\n";
+  text += fmt::format("tuning.brick = [{0}, {0}, 2]\n", side);
+  text += fmt::format("tuning.shard_size = {}\n", dice.between(count / 30 + 1, count / 4));
+  text += fmt::format("tuning.leg_steps = {}\n", dice.between(steps / 30 + 1, steps / 3));
+  if (dice.chance(0.5)) text += fmt::format("tuning.pool_nodes = {}\n", dice.between(2, 8));
+  if (dice.chance(0.3)) text = with_grids_drawn(dice.fork(), text);
+
+  job::Submission submission = must(job::parse_job(text));
+  for (int axis = 0; axis < 3; ++axis)
+    submission.job.plan.grid.tile[axis] = submission.job.plan.bricks.cells[axis] << dice.below(2);
+  SampleJob sample = trace_alone(std::move(submission));
+  even_out_size(sample.submission.job);
+  return sample;
+}
+
 SampleJob draw_bulky_job(Dice dice, const std::string& name, Bulk bulk) {
   const double step = 1.0 / 32, length = bulk.steps * step;
   const std::uint64_t members = dice.one_of({1, 1, 1, 2, 5}), leg_steps = bulk.steps / bulk.legs + 1;

@@ -21,6 +21,8 @@ struct SampleJob {
 SampleJob draw_job(Dice dice, const std::string& name, bool with_grids, bool on_a_mesh);
 // An ensemble of many legs, whose members differ in when they are released and in how long they live.
 SampleJob draw_unequal_job(Dice dice, bool with_grids);
+// On wind files, through many snapshots, from a small region or from everywhere.
+SampleJob draw_job_with_owners(Dice dice, const std::string& name);
 // With a window for each step or two, so that its tasks are many and each may be dear.
 struct Bulk {
   std::uint64_t particles = 0, shard_size = 0, steps = 0, legs = 0;  // the particles of all members

@@ -183,6 +183,20 @@ tuning.shard_size = 2
   return scenario;
 }
 
+Scenario draw_on_shared_hosts(Dice dice) {
+  Scenario scenario = draw_in_zones(dice.fork());
+  // In a smaller cluster no node is called starved.
+  while (scenario.nodes.size() < 6 || scenario.nodes.size() > 30) scenario = draw_in_zones(dice.fork());
+  scenario.errands.resize(std::min<std::size_t>(scenario.errands.size(), 2));
+  for (Scenario::Errand& errand : scenario.errands)
+    errand.job = draw_job_with_owners(dice.fork(), errand.job.submission.job.name);
+  const Duration stepping = dice.any_scale(3s, 20s) * scenario.nodes.size();
+  scenario.costs.step_ns = static_cast<double>(stepping.count()) / (scenario.steps() + 1);
+  scenario.costs.tells_processor_time = true;
+  scenario.extra_time = 4 * stepping;  // one starved node may have to do it all
+  return scenario;
+}
+
 Scenario draw_long_haul(Dice dice) {
   Scenario scenario = draw_scenario(dice.fork(), false, dice.chance(0.5), false);
   // An hour of heartbeats is dear, and more nodes would leave room for every shard.

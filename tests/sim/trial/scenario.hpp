@@ -42,5 +42,7 @@ Scenario draw_long_haul(Dice dice);
 Scenario draw_in_zones(Dice dice);
 // The same with some tiny jobs, whose deeds and seeds lie on few nodes.
 Scenario draw_for_a_wrecker(Dice dice);
+// Longer jobs whose tiles have owners, on nodes that can tell when their hosts starve them.
+Scenario draw_on_shared_hosts(Dice dice);
 
 }  // namespace tidewright::sim

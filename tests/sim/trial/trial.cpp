@@ -10,6 +10,7 @@
 #include "sim/trial/loss_watcher.hpp"
 #include "sim/trial/saboteur.hpp"
 #include "sim/trial/scripts.hpp"
+#include "sim/trial/shared_hosts.hpp"
 #include "sim/trial/warden.hpp"
 #include "sim/trial/wrecker.hpp"
 #include "store/seeds.hpp"
@@ -29,9 +30,10 @@ class Trial {
       : stormy_(!options.scenario),
         show_logs_(options.show_logs),
         dice_(seed),
-        scenario_(options.scenario                    ? *options.scenario
-                  : seed >= first_seed_with_a_wrecker ? draw_for_a_wrecker(dice_.fork())
-                  : seed >= first_seed_in_zones       ? draw_in_zones(dice_.fork())
+        scenario_(options.scenario                     ? *options.scenario
+                  : seed >= first_seed_on_shared_hosts ? draw_on_shared_hosts(dice_.fork())
+                  : seed >= first_seed_with_a_wrecker  ? draw_for_a_wrecker(dice_.fork())
+                  : seed >= first_seed_in_zones        ? draw_in_zones(dice_.fork())
                   : seed >= first_seed_of_long_hauls
                       ? draw_long_haul(dice_.fork())
                       : draw_scenario(dice_.fork(), options.unequal, seed >= first_seed_with_grids,
@@ -54,6 +56,7 @@ class Trial {
     cluster_.on_worked = [this](const traversal::Work& work) { losses_.on_worked(work); };
     saboteur_.on_strike = [this] {
       if (onlooker_.any_job_open()) losses_.on_strike();
+      if (hosts_) hosts_->on_strike();
       if (cuts_.is_moving() && onlooker_.any_job_open()) findings_.mark("a fault struck during a cut");
     };
     if (stormy_) saboteur_.plan_storm(scenario_);
@@ -67,7 +70,10 @@ class Trial {
     }
     if (seed >= first_seed_with_a_warden)
       warden_.emplace(world_, cluster_, "warden", warden(stage, findings_)).start();
-    if (seed >= first_seed_with_a_wrecker) wrecker_.emplace(stage, findings_, dice_.fork());
+    if (seed >= first_seed_on_shared_hosts)
+      hosts_.emplace(stage, findings_, dice_.fork());
+    else if (seed >= first_seed_with_a_wrecker)
+      wrecker_.emplace(stage, findings_, dice_.fork());
     if (options.meddle) options.meddle(stage);
   }
   ~Trial() { world_.end(); }
@@ -310,6 +316,7 @@ class Trial {
   Saboteur saboteur_;
   std::optional<User> warden_;
   std::optional<Wrecker> wrecker_;
+  std::optional<SharedHosts> hosts_;
 };
 
 }  // namespace

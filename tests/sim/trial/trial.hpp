@@ -33,9 +33,10 @@ constexpr std::uint64_t first_seed_on_meshes = 2'000'000'000'000;  // most jobs 
 constexpr std::uint64_t first_seed_of_long_hauls = 3'000'000'000'000;
 constexpr std::uint64_t first_seed_in_zones =
     4'000'000'000'000;  // some jobs ask for three copies; nodes are drained
-constexpr std::uint64_t first_seed_with_a_warden = 5'000'000'000'000;   // who doubts every word of health
-constexpr std::uint64_t first_seed_half_alive = 6'000'000'000'000;      // one fault recurs for ever
-constexpr std::uint64_t first_seed_with_a_wrecker = 7'000'000'000'000;  // and no fault recurs
+constexpr std::uint64_t first_seed_with_a_warden = 5'000'000'000'000;    // who doubts every word of health
+constexpr std::uint64_t first_seed_half_alive = 6'000'000'000'000;       // one fault recurs for ever
+constexpr std::uint64_t first_seed_with_a_wrecker = 7'000'000'000'000;   // and no fault recurs
+constexpr std::uint64_t first_seed_on_shared_hosts = 8'000'000'000'000;  // and nothing is wrecked
 
 Findings run_trial(std::uint64_t seed, const TrialOptions& options = {});
 
