@@ -32,6 +32,8 @@ Shared coordinates were only read, not attacked. Buckets were mocks, but for Sea
 
 ## Open
 
+The first and third are [fixed since](one-id-for-each-life.md).
+
 - **[An old note can erase a restored job.](bugs/bug-backup-01-an-old-note-erases-a-restored-job.md)** Delete a job; lose etcd and all disks but one, which is away; `begin`; restore it. It gets its old id, and is done. When that disk returns, its note deletes the job. The back-up is untouched. To prevent it, a job restored into the cluster that made it would always need a new id, or notes would need serials.
 - Only `restore` finds a changed byte in a back-up. No command checks one in place.
 - `restore` says "already there" of a job whose copies are all damaged, until a read or `verify` has found that out.

@@ -98,7 +98,7 @@ Worst class first. Each entry names its test in full.
 | [exports-02](bug-exports-02-an-export-replaces-a-file-in-a-list-of-parameters.md) | an export replaces a file that a list among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
 | [nineteenth-05](bug-nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.md) | an older job's export replaces a selection in a zonal wind | lost data | `system/test_golden.py` | fixed |
 | [filer-01](bug-filer-01-an-export-replaces-a-file-in-an-array-of-parameters.md) | an export replaces a file that an array among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
-| [backup-01](bug-backup-01-an-old-note-erases-a-restored-job.md) | an old note erases a restored job | lost data | `bugs/backup-01-an-old-note-erases-a-restored-job.py` | open |
+| [backup-01](bug-backup-01-an-old-note-erases-a-restored-job.md) | an old note erases a restored job | lost data | `system/test_restore.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |

@@ -147,7 +147,7 @@ class Cluster:
     def restore(self, place: StrPath, jobs: "Job | str | Iterable[Job | str] | None" = None) -> dict[str, "Job"]:
         """Brings in a back-up's jobs, by default all. Returns them, done, by their ids in the back-up.
 
-        A job that this cluster has deleted comes back under another id.
+        Each gets a new id, unless the cluster still has it.
         """
         return self._copy("restore", place, jobs)
 

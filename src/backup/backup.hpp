@@ -12,7 +12,7 @@ struct Copied {
   JobId id = 0;  // in the back-up
   std::string name;
   std::optional<std::uint64_t> bytes;  // nothing if it was there already
-  JobId id_in_cluster = 0;  // another, if this cluster has deleted that one, or given it to other results
+  JobId id_in_cluster = 0;             // another, once it has been restored
 };
 using OnCopied = std::function<void(const Copied&)>;
 

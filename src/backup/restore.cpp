@@ -1,11 +1,11 @@
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include "backup/backup.hpp"
 #include "backup/copied_folders.hpp"
 #include "backup/errands.hpp"
 #include "backup/sender.hpp"
 #include "base/arithmetic.hpp"
+#include "client/results.hpp"
 
 namespace tidewright::backup {
 namespace {
@@ -15,10 +15,9 @@ using control::job_id_text;
 using control::JobState;
 using control::JobStatus;
 
-constexpr std::size_t ids_max = 1024;  // that one job may be restored under, in one cluster
 constexpr std::uint32_t shards_located_at_once = 4096;
 constexpr int rounds_max = 4;
-constexpr platform::Duration reported_within = 10s, standstill_max = 2min;
+constexpr platform::Duration reported_within = 10s, damage_known_within = 1s, standstill_max = 2min;
 
 // A job that a back-up has whole, as far as can be told without reading its chunks.
 struct Source {
@@ -27,42 +26,68 @@ struct Source {
   std::function<Result<>(JobId as, const std::vector<std::uint32_t>& shards)> bring;
 };
 
-// A deleted id stays deleted, so the job has others to fall back on. They are the same in every restore,
-// which so finds the job again.
-std::vector<JobId> ids_for(const JobStatus& done) {
-  std::vector<JobId> ids{done.id};
-  while (ids.size() < ids_max)
-    ids.push_back(XXH3_64bits_withSeed(&ids.back(), sizeof(JobId), done.results()));
-  return ids;
-}
-
 class Restorer {
  public:
   Restorer(client::Client& client, const control::ClusterStatus& cluster, const OnCopied& tell)
       : client_(client), tell_(tell), nodes_(store::Ring(cluster.view).size()) {
-    for (const JobStatus& job : cluster.jobs) listed_.insert(job.id);
+    for (const JobStatus& job : cluster.jobs) listed_.insert(job.first_id());
   }
 
   Result<> restore(const Source& source) {
     const Entry& entry = source.entry;
-    const Result<JobId> id = submit(entry);
+    if (!listed_.contains(entry.status.first_id())) TW_TRY(check_fits(entry));
+    const JobId drawn = client_.connection().random();
+    const Result<JobId> id = client_.submit_backed_up(drawn, entry.job, entry.status);
     TW_TRY(id);
-    // The seeds come first, since the last chunk makes the job done. It is still worth having without them.
-    Result<bool> seeded = supply_seeds(source, *id);
-    if (!seeded && seeded.error().kind != Error::Kind::bad_input) return tl::unexpected(seeded.error());
-    const bool is_new = seeded.value_or(true);
-    const Result<std::uint64_t> shards = bring_until_done(source, *id);
-    TW_TRY(shards);
-    if (seeded && is_new) seeded = supply_seeds(source, *id);  // their holders may have been lost meanwhile
+    Brought brought;
+    TW_TRY(bring_lacking(source, *id, false, brought));
+    if (*id != drawn) TW_TRY(mend_damage(source, *id, brought));
     Copied copied{.id = entry.status.id, .name = entry.status.name, .id_in_cluster = *id};
-    if (*shards > 0 || is_new) copied.bytes = entry.status.stored_bytes / entry.job.shards() * *shards;
+    if (brought.shards > 0 || brought.seeds.value_or(true))
+      copied.bytes = entry.status.stored_bytes / entry.job.shards() * brought.shards;
     tell_(copied);
-    if (seeded) return {};
+    if (brought.seeds) return {};
     return failure("its results are restored, but without its seeds they could not be traced again: " +
-                   seeded.error().message);
+                   brought.seeds.error().message);
   }
 
  private:
+  struct Brought {
+    std::uint64_t shards = 0;
+    Result<bool> seeds = false;  // or why the back-up's are of no use
+  };
+
+  // The seeds come first, since the last chunk makes the job done. It is still worth having without them.
+  Result<> bring_lacking(const Source& source, JobId id, bool lacks_seeds, Brought& brought) {
+    Result<bool> seeds = supply_seeds(source, id, lacks_seeds);
+    if (!seeds && seeds.error().kind != Error::Kind::bad_input) return tl::unexpected(seeds.error());
+    const Result<std::uint64_t> shards = bring_until_done(source, id);
+    TW_TRY(shards);
+    brought.shards = std::max(brought.shards, *shards);
+    if (seeds && !*seeds) return {};
+    // Their holders may have been lost meanwhile.
+    brought.seeds =
+        seeds.and_then([&](bool) { return supply_seeds(source, id, false); }).map([](bool) { return true; });
+    return {};
+  }
+
+  // A copy counts until its holder reads it. So the holders reread a job that was here, and drop what is bad.
+  Result<> mend_damage(const Source& source, JobId id, Brought& brought) {
+    for (int round = 1;; ++round) {
+      const auto found = client::Results::open(client_, id).and_then(&client::Results::verify);
+      TW_TRY(found);
+      const bool lacks_seeds = found->seed_copies == 0U && brought.seeds;
+      if (found->chunks_missing + found->chunks_on_one_disk == 0 && !lacks_seeds) return {};
+      if (round == rounds_max) {
+        return unavailable(
+            fmt::format("its copies keep being damaged or out of reach: `tidewright verify {}` says more",
+                        job_id_text(id)));
+      }
+      client_.connection().run_until([] { return false; }, damage_known_within * round);
+      TW_TRY(bring_lacking(source, id, lacks_seeds, brought));
+    }
+  }
+
   Result<> check_fits(const Entry& entry) {
     const std::uint32_t copies = entry.job.copies;
     if (nodes_ < copies) return unavailable(control::too_few_nodes_for(copies, nodes_));
@@ -74,23 +99,12 @@ class Restorer {
         copies, divide_up(entry.status.stored_bytes * copies, MiB), room->usable_bytes() * copies / MiB));
   }
 
-  Result<JobId> submit(const Entry& entry) {
-    const std::vector<JobId> ids = ids_for(entry.status);
-    if (std::ranges::none_of(ids, [this](JobId id) { return listed_.contains(id); }))
-      TW_TRY(check_fits(entry));
-    for (const JobId id : ids) {
-      const Result<bool> is_taken = client_.submit_backed_up(id, entry.job, entry.status);
-      TW_TRY(is_taken);
-      if (*is_taken) return id;
-    }
-    return failure(fmt::format("this cluster has restored and deleted it {} times; use another", ids_max));
-  }
-
   // Returns whether the cluster may have lacked them. Bad input if the back-up's are damaged.
-  Result<bool> supply_seeds(const Source& source, JobId id) {
+  Result<bool> supply_seeds(const Source& source, JobId id, bool are_lacking) {
     const Result<JobStatus> status = client_.status(id);
     if (!status) return unavailable(status.error().message);
-    if (status->digest && !(status->shortage && status->shortage->seed_copies == 0U)) return false;
+    are_lacking |= !status->digest || (status->shortage && status->shortage->seed_copies == 0U);
+    if (!are_lacking) return false;
     const auto upload = [&](std::uint64_t piece, const SharedView& chunk) -> Result<> {
       const std::vector<std::uint32_t> offsets = store::slice_offsets(chunk.view());
       const ByteView rows = store::sums_in(chunk.view().subspan(offsets[0], offsets.back() - offsets[0]));
@@ -151,7 +165,7 @@ class Restorer {
   client::Client& client_;
   const OnCopied& tell_;
   const std::size_t nodes_;
-  std::set<JobId> listed_;
+  std::set<JobId> listed_;  // by their first ids
 };
 
 Result<> restore_folder(Restorer& restorer, Workforce& workforce, const Place& place,

@@ -61,6 +61,12 @@ std::vector<NodeId> nodes_shown(const ClusterStatus& cluster) {
   return nodes;
 }
 
+std::vector<std::string> former_ids_of(const JobStatus& job) {
+  std::vector<std::string> ids;
+  std::ranges::transform(job.former_ids, std::back_inserter(ids), control::job_id_text);
+  return ids;
+}
+
 Json json_of(const JobStatus& job) {
   Json json{{"id", control::job_id_text(job.id)},   {"name", job.name},
             {"state", control::name_of(job.state)}, {"reason", job.reason},
@@ -70,6 +76,7 @@ Json json_of(const JobStatus& job) {
   for (std::size_t i = 0; i < job::ending_count; ++i) json["endings"][job::ending_names[i]] = job.endings[i];
   json["seconds"] = json_of(job.counts.time);
   json["priority"] = job.priority;
+  json["former_ids"] = former_ids_of(job);
   json["share_stepped"] = job.share_stepped_or_done();
   json["seconds_left"] = job.seconds_left ? Json(*job.seconds_left) : Json();
   add_shortage(json, job.shortage);
@@ -292,6 +299,8 @@ std::string as_text(const JobStatus& job) {
                             bytes_text(static_cast<double>(job.counts.field_bytes_loaded)))}};
   if (const std::string time = time_text(job.counts.time); !time.empty()) rows.push_back({"time", time});
   if (job.priority != 0) rows.push_back({"priority", std::to_string(job.priority)});
+  if (!job.former_ids.empty())
+    rows.push_back({"formerly", fmt::format("{}", fmt::join(former_ids_of(job), ", "))});
   if (job.share_stepped) rows.push_back({"stepped", forecast_text(job)});
   if (job.digest) rows.push_back({"digest", job.digest->hex()});
   return table(rows) + (job.printed.empty() ? "" : "\nThe physics printed:\n" + job.printed);

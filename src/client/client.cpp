@@ -221,11 +221,9 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   return id;
 }
 
-Result<bool> Client::submit_backed_up(JobId id, const job::Job& job, const JobStatus& done) {
-  const Result<> taken =
-      acceptance_in(enquirer_->ask(ask::Submit{.job = id, .definition = job, .backed_up = done}));
-  if (!taken && taken.error().kind == Error::Kind::bad_input) return false;
-  return taken.map([] { return true; });
+Result<JobId> Client::submit_backed_up(JobId drawn, const job::Job& job, const JobStatus& done) {
+  const ask::Submit submission{.job = drawn, .definition = job, .backed_up = done};
+  return answer_in<JobStatus>(enquirer_->ask(submission)).map(&JobStatus::id);
 }
 
 Result<> Client::upload(ask::UploadSeeds piece) { return acceptance_in(enquirer_->ask(std::move(piece))); }
@@ -366,6 +364,7 @@ Result<Client::Snapshot> Client::snapshot(JobId id) {
   const bool confirmed = outcome && outcome->confirmed;
   Result<JobStatus> status = status_in(std::move(outcome), *enquirer_);
   TW_TRY(status);
+  id = status->id;
   bool in_doubt = !confirmed && !status->digest && !control::has_ended(status->state);
   if (in_doubt && enquirer_->registry_answered()) {
     if (const std::optional<JobStatus> recorded = recorded_status(id)) {
@@ -419,6 +418,7 @@ Result<JobStatus> Client::wait(JobId id, const Watcher& watch) {
     seen |= outcome && outcome->confirmed;
     const bool hearsay = outcome && !outcome->from_coordinator;
     latest = status_in(std::move(outcome), *enquirer_);
+    if (latest) id = latest->id;
     if (hearsay && latest && latest->state == JobState::done) latest = unavailable(why_orphaned(*enquirer_));
     if (latest ? control::has_ended(latest->state)
                : latest.error().kind != Error::Kind::unavailable || !enquirer_->has_heard()) {

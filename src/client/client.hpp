@@ -24,8 +24,9 @@ class Client {
   Result<JobId> submit(job::Submission submission, std::optional<JobId> drawn = {},
                        const std::optional<control::JobKey>& key = {});
 
-  // Begins to restore a job, or goes on with that: see ask::Submit. False if it cannot have this id.
-  Result<bool> submit_backed_up(JobId id, const job::Job& job, const control::JobStatus& done);
+  // Begins to restore a job under the unused id `drawn`, unless the cluster has a copy of it, or part of one.
+  // Returns the id that it has here.
+  Result<JobId> submit_backed_up(JobId drawn, const job::Job& job, const control::JobStatus& done);
   // Returns once two disks have the piece.
   Result<> upload(control::ask::UploadSeeds piece);
   Result<control::DiskRoom> room(std::uint32_t copies);
@@ -33,7 +34,7 @@ class Client {
 
   // These five also answer when there is no coordinator, from what the other nodes last heard.
   // A job is then shown as done only if the nodes that answer still hold it twice, and else as repairing.
-  // An unknown id is bad input.
+  // An unknown id is bad input. `status`, `snapshot` and `wait` also take a former id of a restored job.
   Result<control::JobStatus> status(JobId id);
   Result<control::ClusterStatus> cluster_status();
   // Without a coordinator, its standings are the last that one gave. This makes them tell who answers now.

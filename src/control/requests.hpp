@@ -54,8 +54,8 @@ struct Submit {
   bool is_withdrawn = false;
   std::optional<JobKey> key;
   // The job was done with this status, perhaps in another cluster. It is not traced: its client brings the
-  // seeds and chunks from a back-up, and the usual rule makes it done. It is Accepted once the registry has
-  // it, and is bad input if the id is that of a deleted job, or of one with other results.
+  // seeds and chunks from a back-up, and the usual rule makes it done. The answer is a JobStatus with only an
+  // id: that of a copy which the cluster has or is getting, or else `job`, once the registry has it.
   std::optional<JobStatus> backed_up;
 
   void serialize(auto& archive) { archive(job, definition, is_withdrawn, key, backed_up); }

@@ -77,12 +77,22 @@ struct JobStatus {
   std::int32_t priority = 0;
   std::optional<std::uint64_t>
       sums;  // a hash of its grids, which the digest leaves out, once it has been done
+  // A restored job gets a new id, so that no note of a deletion and no old chunk can be taken for its own.
+  // These are the ids of the back-ups that it came through, oldest first.
+  std::vector<JobId> former_ids;
 
   // Tells the run that was confirmed from any other.
   std::uint64_t results() const { return digest.value_or(job::Digest()).low ^ sums.value_or(0); }
+  JobId first_id() const { return former_ids.empty() ? id : former_ids.front(); }
+  // Whether both are done, and are one job or were restored from one.
+  bool is_copy_of(const JobStatus& other) const {
+    return digest && digest == other.digest && sums == other.sums && first_id() == other.first_id();
+  }
   double share_stepped_or_done() const { return share_stepped.value_or(share_done); }
   // In a message, roughly.
-  std::size_t bytes() const { return 256 + name.size() + reason.size() + printed.size(); }
+  std::size_t bytes() const {
+    return 256 + name.size() + reason.size() + printed.size() + former_ids.size() * sizeof(JobId);
+  }
   void fields(auto& visit) {
     visit(1, id);
     visit(2, name);
@@ -108,6 +118,7 @@ struct JobStatus {
     visit(120, shortage);
     visit(121, priority);
     visit(122, sums);
+    visit(130, former_ids);
   }
 };
 
@@ -168,14 +179,17 @@ struct Locations {
   store::Spread spread;                        // by which copies are counted
   std::optional<std::uint32_t> more_from;      // this shard and later ones must be asked for again
   // The nodes that have the job's deed, and those that have yet to tell all that they hold. A coordinator
-  // names them only with the seeds.
+  // names them with the seeds; and the latter too if they may have chunks of a job that has been stopped.
   std::map<NodeId, membership::Member> deeds, checking;
   bool may_be_done = false;  // in a node's own answer: its deed has the job's end
+  bool has_losses = false;   // the job was cancelled or has failed, and no living node has some of its legs
   bool is_hearsay = false;   // a client has gathered it from the nodes that answered
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.
   void cut_to_page(std::size_t copies_max = 200'000);
-  void serialize(auto& archive) { archive(copies, nodes, spread, more_from, deeds, checking, may_be_done); }
+  void serialize(auto& archive) {
+    archive(copies, nodes, spread, more_from, deeds, checking, may_be_done, has_losses);
+  }
 };
 
 }  // namespace tidewright::control

@@ -13,6 +13,7 @@ import golden
 import pytest
 import stores
 import test_export_to_buckets
+import test_moving_safely
 import test_samples
 import tidewright as tw
 from golden_folder import GRID, grid_of, with_seed_file
@@ -20,7 +21,7 @@ from harness import Cluster, GatedJob, until, write_job
 from test_export_to_buckets import contents, running
 from writable_bucket import Gate, Lab, refuse
 
-lab = test_export_to_buckets.lab
+lab, nodes = test_export_to_buckets.lab, test_moving_safely.nodes
 
 SMALL = {"tuning": {"leg_steps": 50, "shard_size": 100}}
 # About 50 MiB, which makes several errands.
@@ -40,6 +41,15 @@ def check_sound(cluster: Cluster, job: str, digest: str, scratch: Path) -> None:
     assert (status := cluster.status(job))["state"] == "done" and status["digest"] == digest
     cluster("verify", job)
     cluster("export", job, "-o", scratch / "checked.nc", "--overwrite")
+
+
+def told_by_first_id(cluster: Cluster) -> dict[str, Any]:
+    first = {job["id"]: [*job["former_ids"], job["id"]][0] for job in cluster.status()["jobs"]}
+    return {first[job]: told for job, told in golden.told(cluster).items()}
+
+
+def restored(cluster: Cluster, place: Path, *job: str) -> str:
+    return str(cluster("restore", place, *job).stdout.split()[-1])
 
 
 def erase_data(cluster: Cluster, pattern: str) -> None:
@@ -75,13 +85,15 @@ def test_jobs_outlive_their_cluster_and_a_repeat_copies_only_what_is_new(start_c
     assert "3 copies" in new("restore", place, expect=1).stderr
     new.up(4)
     new("restore", place)
-    assert golden.told(new) == told and grid_of(new, seeded, tmp_path) == grid
+    assert told_by_first_id(new) == told and grid_of(new, seeded, tmp_path) == grid
     for job in (seeded, plain):
         check_sound(new, job, told[job]["digest"], tmp_path)
     assert new("restore", place).stdout.count("already there") == 2
     assert contents(place) == saved
     for job in told:
-        new("delete", job)
+        back = new.status(job)["id"]
+        assert f"restored as job {back}" in new("delete", job, expect=2).stderr
+        new("delete", back)
     seeded_again = new("restore", place).stdout.splitlines()[0].split()[-1]
     assert [job["name"] for job in new.status()["jobs"]] == [job["name"] for job in told.values()]
 
@@ -108,6 +120,36 @@ def test_a_deleted_job_comes_back_under_another_id(cluster: Cluster, tmp_path: P
     cluster("status", job.id, expect=2)
     with pytest.raises(tw.BadInput, match="there is no job"):
         python.restore(tmp_path / "saved", back)
+
+
+@pytest.mark.parametrize("life", ["the original", "an earlier restore"])
+def test_an_old_disks_note_of_a_deletion_spares_a_restored_job(nodes: Any, tmp_path: Path, life: str) -> None:
+    def begin_anew(*running: int) -> None:
+        cluster.kill()
+        for node in running:
+            shutil.rmtree(cluster.root / str(node))
+        cluster.start(*running).begin()
+
+    cluster, place = nodes(3).init().start(), tmp_path / "saved"
+    job = cluster.trace(write_job(tmp_path, **SMALL))
+    records = cluster.read(job)
+    cluster("backup", place)
+    if life == "an earlier restore":
+        begin_anew(0, 1, 2)
+        cluster("restore", place)
+        job = cluster.status(job)["id"]
+    cluster("delete", job)
+    until(lambda: job in "".join(path.read_text() for path in cluster.root.glob("2/deleted.jobs")), "it is noted")
+    begin_anew(0, 1)
+    cluster("restore", place)
+    (back,) = (each["id"] for each in cluster.status()["jobs"])
+
+    cluster.start(2)
+    until(lambda: "forget" in cluster.status()["trouble"], "the old disk names the lost ones")
+    cluster("forget", "--absent")
+    until(lambda: cluster("status", job, expect=None).returncode == 2, "its note is heeded")
+    cluster.wait(back)
+    assert cluster.read(back) == records
 
 
 def test_an_ensembles_samples_come_back_without_their_wind(cluster: Cluster, lab: Lab, tmp_path: Path) -> None:
@@ -150,6 +192,22 @@ def test_it_mends_a_job_that_cannot_be_traced_again(start_cluster: Any, tmp_path
     shutil.rmtree(cluster.folder / "tidewright-seeds")
     erase_data(cluster, f"{job}-*")
     assert cluster("restore", tmp_path / "saved").stdout.startswith(job)
+    check_sound(cluster, job, digest, tmp_path)
+
+
+@pytest.mark.parametrize("rotten", [["seeds"], ["seeds", "chunks"]], ids=" and ".join)
+def test_it_mends_damage_that_nobody_has_found(start_cluster: Any, tmp_path: Path, rotten: list[str]) -> None:
+    cluster = start_cluster(2)
+    job = cluster.trace(with_all_parts(tmp_path))
+    digest = cluster.status(job)["digest"]
+    cluster("backup", tmp_path / "saved")
+    shutil.rmtree(cluster.folder / "tidewright-seeds")
+    damaged = [path for suffix in rotten for path in cluster.folder.glob(f"nodes/*/data/*.{suffix}")]
+    assert len(damaged) >= 2 * len(rotten)
+    for path in damaged:
+        with path.open("r+b") as file:
+            file.write(bytes(path.stat().st_size))
+    assert "already there" not in cluster("restore", tmp_path / "saved").stdout
     check_sound(cluster, job, digest, tmp_path)
 
 
@@ -292,9 +350,9 @@ def test_copied_folders_are_only_read(start_cluster: Any, tmp_path: Path) -> Non
     new, before = start_cluster(2), contents(copies)
     said = new("restore", copies).stderr
     assert f"{unfinished} is left out, since it is unfinished" in said and f"{deleted} is left out" in said
-    assert golden.told(new) == {kept: told[kept]}
+    assert told_by_first_id(new) == {kept: told[kept]}
     new("restore", copies, deleted)
-    assert golden.told(new) == told and contents(copies) == before
+    assert told_by_first_id(new) == told and contents(copies) == before
     check_sound(new, kept, told[kept]["digest"], tmp_path)
     assert "it is unfinished" in new("restore", copies, unfinished, expect=1).stderr
     for path in copies.glob(f"*/{kept}-*.chunks"):
@@ -308,6 +366,7 @@ def test_copied_folders_are_only_read(start_cluster: Any, tmp_path: Path) -> Non
         "0.5.0",
         "folders/0.8.0",
         "folders/0.11.0",
+        "folders/0.15.0",
         *sorted(f"backups/{path.name[:-7]}" for path in golden.ARCHIVES.glob("backups/*.xz")),
     ],
 )
@@ -320,10 +379,12 @@ def test_what_earlier_versions_kept_is_restored_and_backed_up(start_cluster: Any
         next((path for path in (kept / "cluster", kept / "backup") if path.exists()), kept),
     )
     cluster("restore", place)
-    assert golden.told(cluster) == (done := told.get("done") or told["told"])
+    assert told_by_first_id(cluster) == (done := told.get("done") or told["told"])
     if "grid" in told:
         assert grid_of(cluster, told["grid"]["job"], tmp_path) == told["grid"]["values"]
     cluster("backup", tmp_path / "saved")
     for job, status in done.items():
-        cluster("delete", job)
-        check_sound(cluster, cluster("restore", tmp_path / "saved", job).stdout.split()[-1], status["digest"], tmp_path)
+        cluster("delete", second := cluster.status(job)["id"])
+        check_sound(cluster, third := restored(cluster, tmp_path / "saved", second), status["digest"], tmp_path)
+        assert cluster.status(third)["former_ids"] == [job, second]
+    assert cluster("restore", place).stdout.count("already there") == len(done)

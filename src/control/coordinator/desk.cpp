@@ -109,23 +109,25 @@ void Desk::submit(const Ticket& ticket, const ask::Submit& submission) {
   });
 }
 
-// An id is never given to other results, nor taken back from a deletion.
+// No former id is ever taken again: a disk that this cluster has never heard of may note it as deleted.
 void Desk::take_backed_up(const Ticket& ticket, const ask::Submit& submission) {
-  const JobId id = submission.job;
-  const JobRecord* record = book_.find(id);
-  if (deeds_.is_returning(id) || (record == nullptr && outlook_.gathering))
+  const Result<const JobRecord*> copy = book_.find_copy(*submission.backed_up);
+  if (!copy) return reply(ticket, copy.error());
+  if (*copy != nullptr ? deeds_.is_returning((*copy)->status.id)
+                       : outlook_.gathering || deeds_.is_any_returning())
     return reply(ticket, not_now("the nodes are still telling which jobs they hold"));
-  if (record != nullptr || book_.is_damaged(id) || deeds_.is_stranded(id)) {
-    const JobStatus known = record == nullptr   ? JobStatus()
-                            : record->is_open() ? record->backed_up.value_or(JobStatus())
-                                                : record->status;
-    const bool is_same = known.state == JobState::done && known.results() == submission.backed_up->results();
-    return reply(ticket, is_same ? Answer(Accepted{}) : Error{Error::Kind::bad_input, "the id is taken"});
-  }
+  if (*copy != nullptr) return reply(ticket, JobStatus{.id = (*copy)->status.id});
   if (!outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
-  book_.submit(submission, nodes_.census(), [this, ticket](const Result<>& written) {
-    reply(ticket, written ? Answer(Accepted{}) : written.error());
+  book_.submit(submission, nodes_.census(), [this, ticket, id = submission.job](const Result<>& written) {
+    reply(ticket, written ? Answer(JobStatus{.id = id}) : written.error());
   });
+}
+
+Error Desk::deny(JobId id) const {
+  const std::optional<JobId> restored = book_.restored_from(id);
+  if (!restored) return no_such_job(id);
+  return {Error::Kind::bad_input, fmt::format("there is no job {} in this cluster: it was restored as job {}",
+                                              job_id_text(id), job_id_text(*restored))};
 }
 
 Answer Desk::find(const JobKey& key) const {
@@ -158,7 +160,7 @@ void Desk::withdraw(const Ticket& ticket, JobId id) {
 
 void Desk::cancel(const Ticket& ticket, JobId id) {
   const JobState state = book_.find(id)->status.state;
-  if (state == JobState::deleted) return reply(ticket, no_such_job(id));
+  if (state == JobState::deleted) return reply(ticket, deny(id));
   if (state == JobState::cancelled) return wait(ticket, ask::Cancel{id});
   if (state != JobState::queued) {
     const auto text = fmt::format("job {} has already ended as {}: `delete` frees its storage",
@@ -179,7 +181,7 @@ void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
   const JobRecord* record = book_.find(question.job);
   if (record != nullptr && record->status.state == JobState::deleted &&
       !(record->dropped && (deeds_.is_returning(question.job) || deeds_.is_stranded(question.job)))) {
-    return question.repeated ? wait(ticket, awaited) : reply(ticket, no_such_job(question.job));
+    return question.repeated ? wait(ticket, awaited) : reply(ticket, deny(question.job));
   }
   book_.end({.id = question.job, .state = JobState::deleted}, [this, ticket, awaited](Result<> written) {
     written ? wait(ticket, awaited) : reply(ticket, written.error());
@@ -253,7 +255,10 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   if (id && record == nullptr) {
     // A successor might have taken it, so only a write made since the question came can rule that out.
     if (tenure_.held_at() > ticket.came_at) {
-      reply(ticket, no_such_job(*id));
+      // A former id serves for reading, unless it was deleted here. The status tells the client the new one.
+      if (const auto restored = status != nullptr ? book_.restored_from(*id) : std::nullopt)
+        return try_to_answer(ticket, ask::Status{.job = *restored, .exact = status->exact});
+      reply(ticket, deny(*id));
     } else if (outlook_.registry_lost) {
       reply(ticket, not_now(outlook_.trouble), false);
     } else {
@@ -317,7 +322,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   if (const auto* deletion = std::get_if<ask::Delete>(&question); deletion && deletion->repeated && deleted) {
     return judge_deletion(id, waited);
   }
-  if (deleted) return no_such_job(id);
+  if (deleted) return deny(id);
 
   const Supervisor& supervisor = supervisors_.at(id);
   if (std::holds_alternative<ask::Submit>(question)) return judge_submission(supervisor, waited);

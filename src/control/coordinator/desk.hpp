@@ -40,6 +40,7 @@ class Desk {
   void submit(const Ticket& ticket, const ask::Submit& submission);
   void take_backed_up(const Ticket& ticket, const ask::Submit& submission);
   Answer find(const JobKey& key) const;
+  Error deny(JobId id) const;  // that there is such a job
   void withdraw(const Ticket& ticket, JobId id);
   void cancel(const Ticket& ticket, JobId id);
   void erase(const Ticket& ticket, const ask::Delete& question);

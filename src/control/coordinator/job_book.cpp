@@ -13,6 +13,7 @@ constexpr std::size_t piece_bytes = 512 * KiB;
 constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
+constexpr std::size_t former_ids_max = 16;
 constexpr std::uint64_t all_definitions_bytes_max = 5 * GiB;
 constexpr std::uint64_t all_bytes_max = 7 * GiB;   // with earlier versions' seeds: well within etcd's quota
 constexpr std::uint64_t margin_bytes = 512 * KiB;  // for jobs' ends, deletions and etcd's own entries
@@ -71,6 +72,19 @@ JobRecord with_status(JobRecord record, const JobStatus& status) {
   return record;
 }
 
+// What it is, or will be once it is restored.
+const JobStatus& status_when_done(const JobRecord& record) {
+  return record.backed_up ? *record.backed_up : record.status;
+}
+
+// The first tells which jobs are copies of one, and the latest are those that users know.
+std::vector<JobId> ids_so_far(const JobStatus& backed_up) {
+  std::vector<JobId> ids = backed_up.former_ids;
+  ids.push_back(backed_up.id);
+  if (ids.size() > former_ids_max) ids.erase(ids.begin() + 1, ids.end() - (former_ids_max - 1));
+  return ids;
+}
+
 auto busy() { return unavailable("etcd is still writing this job"); }
 
 }  // namespace
@@ -114,15 +128,39 @@ std::vector<JobId> JobBook::deleted(JobId first) const {
   return jobs;
 }
 
-Result<const JobRecord*> JobBook::find_by_key(const std::string& key) const {
+Result<const JobRecord*> JobBook::find_if(const std::function<bool(const JobRecord&)>& is_sought) const {
   bool is_arriving = false;
   for (const auto& [id, entry] : entries_) {
-    if (!entry.record.key || entry.record.key->text != key) continue;
+    if (!is_sought(entry.record)) continue;
     if (!entry.record.uploading) return &entry.record;
     is_arriving |= entry.busy || entry.doubtful;
   }
   if (is_arriving) return busy();
   return nullptr;
+}
+
+Result<const JobRecord*> JobBook::find_by_key(const std::string& key) const {
+  return find_if([&](const JobRecord& record) { return record.key && record.key->text == key; });
+}
+
+Result<const JobRecord*> JobBook::find_copy(const JobStatus& done) const {
+  if (const JobRecord* itself = find(done.id);
+      itself != nullptr && status_when_done(*itself).is_copy_of(done))
+    return itself;
+  return find_if([&](const JobRecord& record) { return status_when_done(record).is_copy_of(done); });
+}
+
+std::optional<JobId> JobBook::restored_from(JobId former) const {
+  const JobRecord* found = nullptr;
+  for (const auto& [id, entry] : entries_) {
+    const JobStatus& done = status_when_done(entry.record);
+    if (entry.record.uploading || !done.digest ||
+        std::ranges::count(entry.record.status.former_ids, former) == 0)
+      continue;
+    if (found != nullptr && !status_when_done(*found).is_copy_of(done)) return std::nullopt;
+    if (found == nullptr || found->is_open()) found = &entry.record;
+  }
+  return found == nullptr ? std::nullopt : std::optional(found->status.id);
 }
 
 void JobBook::load_records() {
@@ -300,8 +338,10 @@ void JobBook::submit(const ask::Submit& submission, const Census& census, Done d
                    .priority = job.priority};
   record.place = ++last_place_;
   record.outline = outline_of(job);
-  record.backed_up = submission.backed_up;
-  record.key = entries_[id].record.key = submission.key;  // the key is held before the write lands
+  if (submission.backed_up) record.status.former_ids = ids_so_far(*submission.backed_up);
+  // A rival submission must find these before the write lands.
+  record.backed_up = entries_[id].record.backed_up = submission.backed_up;
+  record.key = entries_[id].record.key = submission.key;
   write_definition({record}, std::move(definition), 0, std::move(done));
 }
 

@@ -33,6 +33,10 @@ class JobBook {
   std::vector<JobId> deleted(JobId first) const;
   // The job that has this key, or null. It is `unavailable` while one with that key is being written.
   Result<const JobRecord*> find_by_key(const std::string& key) const;
+  // Likewise the job that is a copy of this one, or is being restored as one.
+  Result<const JobRecord*> find_copy(const JobStatus& done) const;
+  // The job that was restored from a back-up with this id. Nothing if several were, and their results differ.
+  std::optional<JobId> restored_from(JobId former) const;
   bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
   bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
   Duration written_at(JobId id) const { return entries_.at(id).written_at; }  // or first read
@@ -75,6 +79,7 @@ class JobBook {
   };
   using Transaction = platform::Registry::Transaction;
 
+  Result<const JobRecord*> find_if(const std::function<bool(const JobRecord&)>& is_sought) const;
   Result<> check_count(JobId id) const;                          // of unfinished jobs, with this one
   Result<> check_room(JobId id, const JobRecord& record) const;  // in etcd, if the job had this record
   // Whether the members' disks can take so many bytes. If so, those count as written.

@@ -233,6 +233,7 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
       return end_as(JobState::failed, "its results do not have the digest that its back-up gives");
     done = *backed_up_;
     done.id = recorded_.id;
+    done.former_ids = recorded_.former_ids;
   }
   if (done.finished == done.trajectories) return done;
   return end_as(JobState::failed,
