@@ -112,6 +112,17 @@ Unit parse(std::string text) {
   return own(ut_parse(system.get(), text.c_str(), UT_UTF8));
 }
 
+// UDUNITS would multiply by the 3 of "mm 3h-1". Any other number between units is in doubt, and spoils them.
+std::string with_periods_bracketed(std::string text) {
+  static const std::pair<std::regex, const char*> spellings[] = {
+      {std::regex(R"( (\d+)[ -]?(min|h|hr|hours?|d|days?)(\^|\*\*)?-1)"), "/($1 $2)"},
+      {std::regex(R"(/ *(\d+)[ -]?(min|h|hr|hours?|d|days?)$)"), "/($1 $2)"},
+      {std::regex(R"(([A-Za-z\d])( +| *(\*|·) *)\d)"), "$1?"}};
+  if (text.size() > letters_max) return text;
+  for (const auto& [pattern, replacement] : spellings) text = std::regex_replace(text, pattern, replacement);
+  return text;
+}
+
 bool is_identity(const Unit& from, const Unit& to) {
   const Converter converter(from && to ? ut_get_converter(from.get(), to.get()) : nullptr, cv_free);
   const auto keeps = [&](double x) { return std::abs(cv_convert_double(converter.get(), x) - x) < 1e-12; };
@@ -178,7 +189,7 @@ bool are_convertible(const std::string& one, const std::string& other) {
 
 std::optional<double> ratio_of_units(const std::string& from, const std::string& to) {
   const std::lock_guard lock(udunits_mutex);
-  const Unit first = parse(boost::trim_copy(from)), second = parse(to);
+  const Unit first = parse(with_periods_bracketed(boost::trim_copy(from))), second = parse(to);
   if (!first || !second) return std::nullopt;
   const Converter converter(
       ut_get_converter(own(ut_divide(first.get(), second.get())).get(), parse("1").get()), cv_free);

@@ -31,10 +31,6 @@ Units plain_units(const std::string& given) {
              regex::icase),
        ""},
       {regex(R"(\bmt\b)"), "?"},  // a metric ton or a megatonne, but no millitonne
-      // UDUNITS would multiply by the 3 of "3h-1". Any other number before a unit is in doubt.
-      {regex(R"( (\d+)[ -]?(h|hr|hours?|d|days?)(\^|\*\*)?-1)"), "/($1 $2)"},
-      {regex(R"(/ *(\d+)[ -]?(h|hr|hours?|d|days?)$)"), "/($1 $2)"},
-      {regex(R"(([A-Za-z\d]) +\d)"), "$1?"},
       {regex(R"(\bmolec(ules?)?\b\.?)", regex::icase), "(1.66053906717e-24 mol)"}};
   Units units{given.substr(0, letters_max + 1)};
   if (std::smatch found; std::regex_search(units.text, found, substance)) {
