@@ -92,6 +92,13 @@ def test_rain_falls_in_its_own_period(tmp_path, hours, variable, period, wanted,
     assert np.abs(millimetres(job)) == pytest.approx(wanted if sense > 0 else wanted[::-1], abs=1e-5)
 
 
+def test_a_number_in_the_units_is_the_length_of_a_period(tmp_path):
+    for value, units in ((6, "mm 3h-1"), (6, "kg m-2 3hr^-1"), (48, "mm/24h"), (1, "mm 30min-1"), (20, "0.1 mm/h")):
+        assert millimetres(rained(tmp_path, air(tp=(value, units)))) == pytest.approx([2] * 3), units
+    for units in ("mm*3h-1", "mm 3600s-1"):
+        assert "cannot give" in tidewright("reference", rained(tmp_path, air(tp=(1, units))), expect=2).stderr
+
+
 def test_a_sums_bounds_give_its_period(tmp_path):
     ds = air([0, 1, 2, 3], tp=([9, 0, 2, 1], "mm", {"cell_methods": "time: sum"}))
     assert "period" in tidewright("reference", rained(tmp_path, ds), expect=2).stderr
@@ -191,6 +198,15 @@ def test_gribs_periods_may_overlap_as_gfs_s_do(tmp_path, code, statistic, period
     write_forecast(tmp_path / "air.grib", "kwbc", [(code, statistic, periods)])
     job = on_grib(tmp_path, RAIN | {"rain": scalar_in(tmp_path)}, PUFF | {"count": 1})
     assert millimetres(job) == pytest.approx([1, 3, 2], abs=1e-4)
+
+
+def test_of_the_two_sums_in_each_file_of_gfs_the_shorter_is_read(tmp_path):
+    """Since 2019 it also has the total from the forecast's start, which at first is the same message again."""
+    twins = [(0, 0, 0), *[(0, 1, 1), (0, 2, 4)] * 2]
+    for last in ([(2, 3, 2), (0, 3, 6.125)], [(0, 3, 6.125), (2, 3, 2)]):
+        write_forecast(tmp_path / "air.grib", "kwbc", [((1, 8), 1, twins + last)])
+        job = on_grib(tmp_path, RAIN | {"rain": scalar_in(tmp_path)}, PUFF | {"count": 1})
+        assert millimetres(job) == pytest.approx([1, 3, 2], abs=1e-4)
 
 
 def test_ecmwf_and_ncep_give_one_code_opposite_signs(tmp_path):

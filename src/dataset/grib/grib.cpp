@@ -74,6 +74,29 @@ void drop_statistics_beside_values(std::vector<Entry>& entries) {
   });
 }
 
+// GFS has each sum since its last reset, and again since the forecast's start. The shorter is the more finely
+// packed. In the first hours they are one message twice, and sums of one period that differ in size both
+// stay.
+void keep_shortest_sums(std::vector<Entry>& entries) {
+  if (std::ranges::none_of(entries, [](const Entry& entry) { return entry.sum_s > 0; }) ||
+      std::ranges::any_of(entries, [](const Entry& entry) { return std::isnan(entry.sum_s); }))
+    return;
+  const auto place = [](const Entry& e) { return std::tuple(e.file, e.member, e.time, e.step, e.level); };
+  // Its offset only settles ties, so that every machine keeps the same message.
+  const auto data = [](const Entry& e) {
+    Range all;
+    for (const Range& range : e.ranges) all.offset += range.offset, all.bytes += range.bytes;
+    return all;
+  };
+  std::ranges::sort(entries, {},
+                    [&](const Entry& e) { return std::tuple(place(e), e.sum_s, data(e).offset); });
+  const auto repeats = std::ranges::unique(entries, [&](const Entry& kept, const Entry& other) {
+    return place(kept) == place(other) && kept.statistic == other.statistic && kept.sum_s > 0 &&
+           (kept.sum_s < other.sum_s || data(kept).bytes == data(other).bytes);
+  });
+  entries.erase(repeats.begin(), repeats.end());
+}
+
 // Nothing for a surface, such as the ground.
 std::optional<std::map<std::string, Attribute>> level_attributes(const std::string& kind, bool many) {
   const auto level = [](const char* meaning, const char* units, const char* positive) {
@@ -371,6 +394,7 @@ class Messages final : public Container {
               : "its significanceOfReferenceTime does not say when it is valid in UTC; set that to 1 "
                 "for a forecast's start, or 2 for its valid time, as `grib_set` can");
     drop_statistics_beside_values(group.entries);
+    keep_shortest_sums(group.entries);
     const Statistic* statistic = nullptr;
     for (const Entry& entry : group.entries)
       if (entry.statistic && (!statistic || statistic->is_over_time)) statistic = entry.statistic;
