@@ -114,8 +114,11 @@ Result<std::vector<DecodedSlab>> read_slabs(const field::Description& field, Coa
   if (array == nullptr && field.files.format == field::Format::grib)
     return unavailable(fmt::format(
         R"({} cannot be read: this machine's GRIB tables call nothing in it "{}"; start the nodes with the )"
-        "ECCODES_DEFINITION_PATH that `submit` had",
-        any.file().path, field.variables[keys.front().variable].name));
+        "ECCODES_DEFINITION_PATH that `submit` had{}",
+        any.file().path, field.variables[keys.front().variable].name,
+        field.files.files[any.stretch().file].pins.empty()
+            ? ""
+            : ". Or the file lacks it, unlike those of its size or index; [field] scan_all = true tells"));
   if (array == nullptr) return changed();
   if (!array->refusal.empty())
     return failure(fmt::format("{}: variable \"{}\": {}", any.file().path, array->name, array->refusal));

@@ -1,5 +1,7 @@
 #include "dataset/inspection.hpp"
 
+#include <xxhash.h>
+
 #include "dataset/grib/likeness.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pins.hpp"
@@ -18,6 +20,19 @@ bool may_trust_lists(const Request& request, std::span<const Match> matches) {
   return !request.pins_bytes && cost > small_wind_bytes_max;
 }
 
+// It changes with any of the files. 0 if one is not listed.
+std::uint64_t mark_of_all(std::span<const Match> matches) {
+  std::uint64_t all = 1;
+  for (const Match& match : matches) {
+    for (const Paths& paths : match.files) {
+      const auto listed = match.listed.find(paths.front());
+      if (listed == match.listed.end()) return 0;
+      all = XXH3_64bits_withSeed(&listed->second.mark, sizeof all, all);
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 std::size_t openers_wanted(platform::Objects& objects, const Request& request, const std::string& path) {
@@ -29,7 +44,8 @@ Inspection::Inspection(platform::Objects& objects, std::span<const Match> matche
     : objects_(objects),
       question_(std::move(question)),
       trusts_lists_(may_trust_lists(question_.request, matches)),
-      likeness_(grib::Likeness::for_job(objects, question_.request, question_.names, question_.files)) {
+      likeness_(grib::Likeness::for_job(objects, question_.request, question_.names, question_.files)),
+      mark_of_all_(likeness_ ? mark_of_all(matches) : 0) {
   const Request& request = question_.request;
   const std::optional<Fingerprint> asked =
       request.format == field::Format::zarr || question_.files < noted_files_min
@@ -65,6 +81,11 @@ Result<const Contents*> Inspection::next() {
   const File& file = files_.at(given_++);
   Look look = ahead_->next();
   TW_TRY(look.note);
+  // A presumption rests on another file too, so its note holds only while a bucket lists all files unchanged.
+  if (likeness_ && likeness_->has_presumed()) {
+    look.listed_mark = look.listed_mark != 0 && mark_of_all_ != 0 ? look.listed_mark ^ mark_of_all_ : 0;
+    look.testimony.reset();
+  }
   if (file.notebook && !look.is_recalled && (look.listed_mark != 0 || look.testimony)) {
     file.notebook->add(*look.note, look.listed_mark, std::move(look.testimony));
     has_learnt_ = true;
@@ -95,8 +116,8 @@ Inspection::Look Inspection::look(const File& file) {
   const Notebook::Entry* const entry = file.notebook ? file.notebook->find(path) : nullptr;
   const auto place = file.match.listed.find(path);
   const platform::Listed* const listed = place == file.match.listed.end() ? nullptr : &place->second;
-  if (trusts_lists_ && entry && listed && entry->listed_mark == listed->mark &&
-      entry->file_bytes == listed->bytes)
+  if (trusts_lists_ && entry && listed && entry->file_bytes == listed->bytes &&
+      (entry->listed_mark == listed->mark || entry->listed_mark == (listed->mark ^ mark_of_all_)))
     return {file.notebook->note_of(*entry, {path, listed->bytes, listed->stamp}), true};
 
   const bool has_head = entry && !entry->testimony.ranges.empty() && entry->testimony.ranges[0].first == 0;

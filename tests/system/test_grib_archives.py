@@ -147,6 +147,29 @@ def test_what_they_hide_fails_the_job(archive, fault):
     tidewright("describe", archive.job(scan_all=True), expect=2)
 
 
+def test_a_file_that_has_another_variable_in_the_winds_place(tmp_path, messages, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    other = {("wz", level, 1): grib_message("wz", ISOBARIC, 100 * level, 0, RAMP * 1e-4) for level in LEVELS}
+    archive = Archive(tmp_path, messages | other, None)
+    archive.write(70, lambda name, level, hour: (name.replace("u", "wz"), level, hour))
+    assert "scan_all = true" in tidewright("reference", archive.job(), expect=1).stderr
+
+
+def test_no_presumption_outlives_the_file_that_it_rested_on(tmp_path, messages, monkeypatch):
+    """Any of the first files may be the model."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    odd = {
+        (name, 505, phase): grib_message(name, ISOBARIC, 50500, 0, RAMP * 1e-4) for name in "uv" for phase in range(3)
+    }
+    archive, firsts = Archive(tmp_path, messages | odd, None), sorted(range(HOURS), key=str)[:100]
+    for hour in firsts:
+        archive.write(hour, lambda name, level, hour: (name, 505 if level == 500 else level, hour))
+    tidewright("describe", archive.job())
+    for hour in firsts:
+        archive.write(hour)
+    assert Reference(archive.job()).digest == Reference(archive.job(scan_all=True)).digest
+
+
 def test_each_file_has_its_own_period_of_a_sum(tmp_path, messages, monkeypatch):
     """They last one hour or two, as GFS's last three or six. A sum on two levels is presumed like any other field."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))

@@ -272,8 +272,10 @@ Result<> Likeness::label_all(platform::Objects& objects, const platform::Object&
         std::mem_fn(&Model::memory_bytes));
     if (is_own) return model.map([](const auto&) {});
     if (!model || !has_worthy_file_) break;
-    if (Presumption presumption(**model, index); presumption.holds_for(objects, file))
+    if (Presumption presumption(**model, index); presumption.holds_for(objects, file)) {
+      has_presumed_ = true;
       return presumption.give(take);
+    }
   }
   return scan_only();
 }
