@@ -27,6 +27,8 @@ def plot_grid(
     """
     name = grid.attrs["tidewright_variable"]
     if (shares := f"{name}_exceedance") in grid:
+        if grid.sizes.get("class", 1) > 1:
+            raise BadInput("the shares of several classes cannot be added up: export one, with --class, or use a grid without classes")
         grid = grid.drop_dims("member", errors="ignore").rename({shares: name})
     has_members = name in grid  # a summary's spreads cannot be added up
     described = grid[name if has_members else f"{name}_mean"].attrs  # names say nothing: a user chooses the grid's
