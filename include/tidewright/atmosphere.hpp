@@ -153,6 +153,7 @@ inline void mix_below(double height, Vec& position, double time, const Field& fi
 inline void mix_below(LaneMask lanes, const Lanes<double>& heights, Vecs& positions,
                       const Lanes<double>& times, const Field& field, Random* randoms) {
   lanes &= detail::where([&](int i) { return detail::two_of(heights, i) > 0; });
+  lanes &= ~field.surely_above(lanes, positions, times, heights);
   if (lanes == 0) return;
   alignas(64) Lanes<double> ceilings, tops, grounds;
   field.z_at_height(lanes, positions, times, heights, ceilings);

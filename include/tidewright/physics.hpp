@@ -198,6 +198,9 @@ class Field {
                                const Lanes<double>& vertical, Random* randoms) const = 0;
   // Each of these lanes draws a uniform number. It returns those whose number is below the chance.
   virtual LaneMask drawing_below(LaneMask lanes, double chance, Random* randoms) const = 0;
+  // A short cut: some of the lanes that are well above these heights, with no fill value below them.
+  virtual LaneMask surely_above(LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+                                const Lanes<double>& heights) const = 0;
   virtual void disperse(const Dispersion&, detail::Parcels&) const = 0;  // see dispersion.hpp
   virtual LaneMask missing() const = 0;  // those for which a read of the batch has met one, in this step
 

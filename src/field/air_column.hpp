@@ -20,6 +20,10 @@ class AirColumn {
  public:
   // In a brick, from the temperatures to their means.
   static std::ptrdiff_t levels_to_means(const Description& field);
+  // The highest that has a pressure.
+  [[gnu::always_inline]] static std::int32_t first_level(const Levels& levels) {
+    return levels.top_ap > 0 || levels.top_b > 0 ? 0 : 1;
+  }
 
   // Of the temperature at the first level, if the brick in focus has these cells along x and y.
   [[gnu::always_inline]] static std::optional<Corners> corners_in(const Focus& focus, std::size_t temperature,
@@ -47,7 +51,7 @@ class AirColumn {
         to_means_(levels_to_means * corners.strides[2]),
         levels_(levels),
         ground_(ground),
-        first_level_(levels.top_ap > 0 || levels.top_b > 0 ? 0 : 1) {}
+        first_level_(first_level(levels)) {}
 
   // The one whose top is at or above z, and whose base is below it.
   [[gnu::always_inline]] std::int32_t holding(double z) const {
@@ -171,7 +175,7 @@ class AirColumn {
   std::ptrdiff_t to_means_;
   const Levels& levels_;
   double ground_;
-  std::int32_t first_level_;  // that has a pressure
+  std::int32_t first_level_;
 };
 
 }  // namespace tidewright::field

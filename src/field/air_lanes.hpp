@@ -37,6 +37,10 @@ class AirLanes {
   virtual void heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Lanes<double>& values) = 0;
   virtual void z_at_heights(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                             const Lanes<double>& heights, Lanes<double>& values) = 0;
+  // Some of the lanes that are over a metre above these heights, with no fill value below them. It is far
+  // quicker than either of those two. Which lanes it finds depends on the brick, so no result may.
+  virtual LaneMask surely_above(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                                const Lanes<double>& heights) = 0;
 };
 
 }  // namespace tidewright::field

@@ -3,8 +3,9 @@
 #include "field/vectors/lanes.hpp"
 #include "field/vectors/maths.hpp"
 #include "field/vectors/places.hpp"
-// It needs those.
+// They need those.
 #include "field/layer_formulas.hpp"
+#include "field/scale_height_loops.hpp"
 
 constexpr double far = std::numeric_limits<double>::infinity();
 
@@ -130,7 +131,38 @@ class AirInVectors final : public AirLanes {
     forget_undone(values);
   }
 
+  [[gnu::flatten]] LaneMask surely_above(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                                         const Lanes<double>& heights) override {
+    const double scale = scale_height_for(lanes);
+    if (scale == 0) return 0;
+    find_grounds(lanes, at, times);
+    const Levels& levels = sampler_.levels();
+    const double ap = vertical_.is_hybrid() ? levels.ap[levels.cells] : 0,
+                 b = vertical_.is_hybrid() ? levels.b[levels.cells] : 0;
+    // log(ground / z) is at least 2 (ground - z) / (ground + z). A hundredth and a metre allow for rounding.
+    return lanes & lanes_where(count_, [&](auto i) {
+             const Doubles z = get(at[2], i), ground = get(last_.grounds, i);
+             return (z > 0) & (ap + b * ground <= ground) &
+                    (1.98 * scale * (ground - z) > (magnitude(get(heights, i)) + 1) * (ground + z));
+           });
+  }
+
  private:
+  // As least_scale_height(), or 0 until enough lanes have asked to pay for its pass over the brick.
+  double scale_height_for(LaneMask lanes) {
+    if (vertical_.heights || !vertical_.surface_pressure || !sampler_.grid().has_axes()) return 0;
+    if (!vertical_.temperature) return standard::scale_height;
+    if (bound_.focus != sampler_.focus_serial()) bound_ = {.focus = sampler_.focus_serial()};
+    if (bound_.scale_height) return *bound_.scale_height;
+    constexpr std::int64_t points_per_lane = 256;
+    const Focus& focus = sampler_.focus();
+    const Levels& levels = sampler_.levels();
+    bound_.lanes_asked += std::popcount(lanes);
+    if (bound_.lanes_asked * points_per_lane < std::int64_t{focus.scalar_strides[2]} * levels.cells) return 0;
+    return bound_.scale_height.emplace(
+        least_scale_height(focus, levels, *vertical_.temperature, levels_to_means_));
+  }
+
   // Those variables, each times its to_grid_units.
   void add_up(std::span<const std::uint32_t> terms, int count, const Vecs& at, const Lanes<double>& times,
               Lanes<double>& sums) {
@@ -427,6 +459,12 @@ class AirInVectors final : public AirLanes {
     int count = 0;
     std::optional<LaneMask> located;  // once columns and altitudes are known: the lanes that have them
   } last_;                            // of the grounds that were found last
+
+  struct {
+    std::uint64_t focus = 0;
+    std::int64_t lanes_asked = 0;
+    std::optional<double> scale_height;
+  } bound_;
 
   // Of the call in hand.
   int count_ = 0;      // whole registers

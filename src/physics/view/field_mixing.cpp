@@ -163,6 +163,12 @@ LaneMask FieldView::drawing_below(LaneMask lanes, double chance, Random* randoms
   return TW_IN_VECTORS(sampler_.set(), draw_below(in_batch(lanes), chance, randoms));
 }
 
+LaneMask FieldView::surely_above(LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+                                 const Lanes<double>& heights) const {
+  if (lanes == 0 || !FloatMode::is_usual()) return 0;
+  return air_lanes_->surely_above(in_batch(lanes), positions, times, heights);
+}
+
 double hops_in(double metres) { return std::min(std::ceil(metres * metres / (hop_max * hop_max)), hops_max); }
 
 // It hops along the logarithm of the pressure, in which the air's scale height varies least. Each hop is

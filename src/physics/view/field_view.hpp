@@ -56,6 +56,8 @@ class FieldView final : public Field {
                        const Lanes<double>& horizontal, const Lanes<double>& vertical,
                        Random* randoms) const override;
   LaneMask drawing_below(LaneMask lanes, double chance, Random* randoms) const override;
+  LaneMask surely_above(LaneMask lanes, const Vecs& positions, const Lanes<double>& times,
+                        const Lanes<double>& heights) const override;
   void disperse(const Dispersion& settings, detail::Parcels& parcels) const override;
   LaneMask missing() const override { return progress_.missing; }
   double scalar(std::string_view name, const Vec& position, double time) const override;
