@@ -1,7 +1,8 @@
 // The order in which a visit's particles take their lanes.
 //
 // Neighbours go together, from the brick's lowest z to its highest. They read the same cache lines,
-// and they follow the prefetching, which goes through the brick in that order too.
+// and they follow the prefetching, which goes through the brick in that order too. Where there is a ground,
+// they go row by row, and by z within a row. So a batch is either near the ground or far from it.
 #pragma once
 
 #include "base/bytes.hpp"
