@@ -220,7 +220,7 @@ std::optional<Runner::Trouble> Runner::write_records(const Bunch& bunch, LaneMas
 }
 
 Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
-  entry_.pick ? field_.for_records_of_a_batch(bunch) : field_.for_records(bunch, lanes);
+  entry_.pick ? field_.for_records_of_a_batch(bunch, lanes) : field_.for_records(bunch, lanes);
   const bool checks = !trusted_ && record_checks_.is_due(16);
   auto trouble = write_records(bunch, lanes);
   if (checks && !trouble) {
@@ -238,7 +238,7 @@ Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
 
 Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick> picks, bool with_position) {
   const bool picks_batches = !with_position && entry_.pick;
-  picks_batches ? field_.for_records_of_a_batch(bunch) : field_.for_records(bunch, lanes);
+  picks_batches ? field_.for_records_of_a_batch(bunch, lanes) : field_.for_records(bunch, lanes);
   const auto pick_all = [&] {
     if (picks_batches) return entry_.pick(physics_, bunch, lanes, progress_, field_, picks);
     using enum detail::Picker::Position;

@@ -100,8 +100,8 @@ void FieldView::for_records(const detail::Bunch& bunch, LaneMask lanes) {
     scalars_.forget();
 }
 
-void FieldView::for_records_of_a_batch(const detail::Bunch& bunch) {
-  for_records(bunch, 0);
+void FieldView::for_records_of_a_batch(const detail::Bunch& bunch, LaneMask lanes) {
+  for_records(bunch, lanes);
   bunch_ = &bunch;
 }
 

@@ -39,8 +39,8 @@ class FieldView final : public Field {
   // After single steps: whether Entry::step_ahead would have served them as well.
   bool has_foreseen_only_rk4() const { return lookahead_.has_only_rk4() && scalars_.is_empty(); }
   void for_records(const detail::Bunch& bunch, LaneMask lanes);
-  void for_records_of_a_batch(
-      const detail::Bunch& bunch);  // by the engine's own code, which may read for all
+  // By the engine's own code, which may also read for all.
+  void for_records_of_a_batch(const detail::Bunch& bunch, LaneMask lanes);
   field::AirLanes& air_lanes() { return *air_lanes_; }
   // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
   void forgive_indices() { forgives_indices_ = true; }
