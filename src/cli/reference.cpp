@@ -40,18 +40,13 @@ void report(const std::stop_token& stop, const std::atomic<std::uint64_t>& done,
   }
 }
 
-Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& source, sums::Table& table,
+Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& source, sums::SharedTable& table,
                                const Options& options) {
   exports::GridRequest request = options.grid;
   request.out = options.out;
   request.overwrite = options.overwrite;
   // The sums are made as the tracks are read.
-  std::optional<sums::Entries> entries;
-  const auto sheets = [&](sums::Sheet sheet) {
-    if (!entries) entries = table.take_sorted();
-    const std::span some = sums::within(*entries, sums::Cells(job).range_of(sheet));
-    return sums::Entries(some.begin(), some.end());
-  };
+  const auto sheets = [&](sums::Sheet sheet) { return table.within(sums::Cells(job).range_of(sheet)); };
   return exports::write_grid(job, source, sheets, request);
 }
 
@@ -67,7 +62,7 @@ Result<> reference(const Options& options) {
     fmt::print(stderr, "the step is not vectorised, since {}\n", remark);
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);
   TW_TRY(range);
-  sums::Table sums;
+  sums::SharedTable sums;
   const bool is_grid = !options.grid.grid.empty();
   std::atomic<std::uint64_t> done = 0;
   if (options.pipes_records) fcntl(STDOUT_FILENO, F_SETPIPE_SZ, MiB);

@@ -9,7 +9,6 @@
 #include "base/threads.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
-#include "sums/shared_table.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -347,7 +346,7 @@ class Procession {
 
 }  // namespace
 
-Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::Table* sums, Effort effort) {
+Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::SharedTable* sums, Effort effort) {
   const auto given = std::make_shared<const job::Submission>(std::move(submission));
   return [given, pace, sums, effort](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
     TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());
@@ -364,7 +363,6 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::
         std::clamp<std::uint64_t>(together / 64, 1, effort.threads));
     for (std::unique_ptr<Stepper>& stepper : steppers) stepper = (*program)->stepper();
     const field::Bricks bricks(job->field, job->plan.bricks);
-    const auto shared = sums ? std::make_unique<sums::SharedTable>() : nullptr;
     if (const std::uint64_t size =
             pace == Pace::fast ? Procession::size_for(*job, bricks, range, effort.threads) : 0) {
       std::vector<std::uint32_t> snapshots = snapshots_of(*job);
@@ -374,7 +372,7 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::
       std::vector<std::jthread> threads;
       for (const std::unique_ptr<Stepper>& stepper : steppers) {
         const auto trace = [&](job::TrajectoryRange some) {
-          auto cohort = std::make_unique<Cohort>(*job, some, shared.get(), Effort{1, effort.steps_done});
+          auto cohort = std::make_unique<Cohort>(*job, some, sums, Effort{1, effort.steps_done});
           return cohort->trace(*given, bricks, {&stepper, 1}, &kept).map([&] { return std::move(cohort); });
         };
         threads.push_back(
@@ -389,11 +387,10 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::
       }
     }
     while (range.size() > 0) {
-      Cohort cohort(*job, take_cohort(*job, range, together), shared.get(), effort);
+      Cohort cohort(*job, take_cohort(*job, range, together), sums, effort);
       TW_TRY(cohort.trace(*given, bricks, steppers));
       TW_TRY(cohort.rows().give(sink));
     }
-    if (sums) shared->move_to(*sums);
     return {};
   };
 }

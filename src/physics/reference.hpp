@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "physics/stepper.hpp"
+#include "sums/shared_table.hpp"
 
 namespace tidewright::physics {
 
@@ -17,6 +18,6 @@ struct Effort {
 // The submission is prepared, and needs no plan.
 // What the steps add to the job's grids goes to `sums`, if that is given.
 Result<job::TrackSource> reference(job::Submission submission, Pace pace = Pace::plain,
-                                   sums::Table* sums = nullptr, Effort effort = {});
+                                   sums::SharedTable* sums = nullptr, Effort effort = {});
 
 }  // namespace tidewright::physics

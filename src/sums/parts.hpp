@@ -12,8 +12,9 @@ constexpr std::uint64_t mixed(std::uint64_t z) {  // as in SplitMix64
 }
 
 // Neighbours stay together, which keeps their numbers short, and a plume is still spread over all parts.
+constexpr Cell cells_together = 64;
 inline std::uint32_t part_of(Cell cell, std::uint32_t parts) {
-  return (mixed(cell / 64) >> 32) * parts >> 32;
+  return (mixed(cell / cells_together) >> 32) * parts >> 32;
 }
 
 // A chunk has a few slices for each grid, which its time bins take in turn. So a sheet is in the same slice

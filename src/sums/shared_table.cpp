@@ -1,7 +1,7 @@
 #include "sums/shared_table.hpp"
 
+#include <algorithm>
 #include <numeric>
-#include <utility>
 
 #include "sums/parts.hpp"
 
@@ -13,19 +13,35 @@ void SharedTable::add(std::span<const Entry> entries) {
   std::array<std::size_t, 65> firsts{};
   for (const Entry& entry : entries) ++firsts[part_of(entry)];
   std::partial_sum(firsts.begin(), firsts.end(), firsts.begin());
-  std::vector<const Entry*> sorted(entries.size());
-  for (const Entry& entry : entries) sorted[--firsts[part_of(entry)]] = &entry;
+  Entries sorted(entries.size());
+  for (const Entry& entry : entries) sorted[--firsts[part_of(entry)]] = entry;
   for (std::size_t turn = 0; turn < parts_.size() && !entries.empty(); ++turn) {
     const std::size_t part = (part_of(entries[0]) + turn) % parts_.size();  // so that threads form no queue
     if (firsts[part] == firsts[part + 1]) continue;
     const std::scoped_lock lock(parts_[part].mutex);
-    for (std::size_t i = firsts[part]; i < firsts[part + 1]; ++i)
-      parts_[part].table.add(sorted[i]->cell, sorted[i]->sum);
+    parts_[part].table.add(std::span(sorted).subspan(firsts[part], firsts[part + 1] - firsts[part]));
   }
 }
 
-void SharedTable::move_to(Table& table) {
-  for (Part& part : parts_) table.add(std::exchange(part.table, {}).take());
+// A part is sorted within the cache, and then whole runs of neighbours are put in order.
+Entries SharedTable::within(CellRange range) {
+  std::vector<std::pair<Cell, std::span<const Entry>>> runs;
+  std::size_t count = 0;
+  for (Part& part : parts_) {
+    if (!part.sorted) part.sorted = part.table.take_sorted();
+    std::span rest = sums::within(*part.sorted, range);
+    for (count += rest.size(); !rest.empty(); rest = rest.subspan(runs.back().second.size())) {
+      const Cell run = rest.front().cell / cells_together;
+      const auto end =
+          std::ranges::find_if(rest, [&](const Entry& entry) { return entry.cell / cells_together != run; });
+      runs.emplace_back(run, std::span(rest.begin(), end));
+    }
+  }
+  std::ranges::sort(runs, {}, [](const auto& run) { return run.first; });
+  Entries entries;
+  entries.reserve(count);
+  for (const auto& [number, run] : runs) entries.insert(entries.end(), run.begin(), run.end());
+  return entries;
 }
 
 }  // namespace tidewright::sums

@@ -10,13 +10,14 @@ namespace tidewright::sums {
 class SharedTable {
  public:
   void add(std::span<const Entry> entries);
-  // Once all have finished.
-  void move_to(Table& table);
+  // Sorted by cell. What is added after the first call is not seen.
+  Entries within(CellRange range);
 
  private:
   struct alignas(64) Part {
     std::mutex mutex;
     Table table;
+    std::optional<Entries> sorted;
   };
   std::array<Part, 64> parts_;
 };

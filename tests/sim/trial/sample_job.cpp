@@ -238,13 +238,13 @@ SampleJob trace_alone(job::Submission submission) {
                                               : physics::prepare(submission));
   SampleJob sample{std::move(submission)};
   const job::Job& job = sample.submission.job;
-  sums::Table table;
+  sums::SharedTable table;
   must(must(physics::reference(sample.submission, physics::Pace::plain, &table))(
       {0, job.trajectories()}, [&](auto tracks) -> Result<> {
         sample.tracks.insert(sample.tracks.end(), tracks.begin(), tracks.end());
         return {};
       }));
-  sample.sums = table.take_sorted();
+  sample.sums = table.within({0, ~sums::Cell{0}});
   for (const job::Track& track : sample.tracks) {
     sample.steps += track.steps.back() - track.steps.front();
     for (std::size_t record = 0; record < track.steps.size(); ++record) {
