@@ -152,7 +152,10 @@ class AirInVectors final : public AirLanes {
   double scale_height_for(LaneMask lanes) {
     if (vertical_.heights || !vertical_.surface_pressure || !sampler_.grid().has_axes()) return 0;
     if (!vertical_.temperature) return standard::scale_height;
-    if (bound_.focus != sampler_.focus_serial()) bound_ = {.focus = sampler_.focus_serial()};
+    if (bound_.focus != sampler_.focus_serial()) {
+      if (bound_.keys != sampler_.focus_keys()) bound_ = {.keys = sampler_.focus_keys()};
+      bound_.focus = sampler_.focus_serial();
+    }
     if (bound_.scale_height) return *bound_.scale_height;
     constexpr std::int64_t points_per_lane = 256;
     const Focus& focus = sampler_.focus();
@@ -461,6 +464,7 @@ class AirInVectors final : public AirLanes {
   } last_;                            // of the grounds that were found last
 
   struct {
+    std::array<BrickKey, 2> keys{};  // a crowd is often taken in several visits
     std::uint64_t focus = 0;
     std::int64_t lanes_asked = 0;
     std::optional<double> scale_height;

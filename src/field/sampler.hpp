@@ -45,6 +45,9 @@ class Sampler {
   const Bricks& bricks() const { return bricks_; }
   InstructionSet set() const { return set_; }
   std::uint64_t focus_serial() const { return focus_serial_; }  // no other focus of any Sampler has it
+  std::array<BrickKey, 2> focus_keys() const {
+    return {BrickKey{member_, snapshots_[0], brick_}, BrickKey{member_, snapshots_[1], brick_}};
+  }
   const Grid& grid() const { return grid_; }
   const Levels& levels() const { return levels_; }
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
