@@ -193,6 +193,26 @@ TEST(Bits, OfMixing) {
   expect_same_bits_however_traced(test);
 }
 
+// Batches pass over particles that a bound on heights puts above a ceiling. It is tightest in air of one
+// temperature, and most at risk where that jumps from level to level.
+TEST(Bits, OfMixingJustUnderACeiling) {
+  const std::array<Profile, 3> profiles = {
+      [](const Vec&, double, double) { return 200; },
+      [](const Vec& p, double, double ground) { return p[2] > 0.8 * ground ? 150 : 400; },
+      [](const Vec& p, double time, double ground) { return p[2] > ground ? NAN : weather(p, time, ground); }};
+  for (const Kind kind : kinds) {
+    for (const Profile& profile : profiles) {
+      Case test = globe(kind, profile);
+      test.job().seeding.region[2] = {55'000, 101'000};
+      test.job().physics.builtin = "atmosphere";
+      test.job().physics.parameters = {{"boundary_layer_height", 900.0}, {"vertical_diffusivity", 2.0}};
+      expect_same_bits_however_traced(test);
+      test.job().physics.parameters.insert({{"friction_velocity", 0.05}, {"heat_flux", 0.0}});
+      expect_same_bits_however_traced(test);
+    }
+  }
+}
+
 TEST(Bits, OfTheAirForOneParticleAndForABatch) {
   const std::string record = R"(
     struct State { double sum; };

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <random>
 
-#include "sums/table.hpp"
+#include "sums/shared_table.hpp"
 
 namespace tidewright::sums {
 namespace {
@@ -47,6 +47,20 @@ TEST(Sum, HasRoomForTheMostTermsThatAJobMayHave) {
   Sum sum = Sum::of(std::nextafter(0x1p24, 0));
   for (int i = 0; i < 39; ++i) sum += sum;
   EXPECT_DOUBLE_EQ(sum.value(), 0x1p63);
+}
+
+TEST(SharedTable, GivesAnyRangeOfCellsInOrder) {
+  std::mt19937_64 random(5);
+  SharedTable shared;
+  Table alone;
+  for (int lot = 0; lot < 10; ++lot) {
+    Entries entries(3000);
+    for (Entry& entry : entries) entry = {random() % 50'000, Sum::of(static_cast<double>(random() % 999))};
+    shared.add(entries), alone.add(entries);
+  }
+  const Entries wanted = alone.take_sorted();
+  for (const CellRange range : {CellRange{77, 30'001}, {0, 50'000}, {130, 140}, {60'000, 70'000}})
+    EXPECT_TRUE(std::ranges::equal(shared.within(range), within(wanted, range)));
 }
 
 TEST(Table, SurvivesItsBytesAndRefusesOthers) {
