@@ -15,8 +15,11 @@ class Step {
   void take() {
     parcels_.dry = parcels_.wet = {};
     lanes_ = among(lanes_, [&](auto i) { return get(parcels_.dt, i) != 0; });
-    if (settings_.is_turbulent()) find_depths();
-    if (settings_.is_turbulent() || settings_.deposits()) find_heights();
+    if (settings_.is_turbulent() || settings_.deposits()) {
+      read_air(OfAir::height, lanes_, parcels_.position, height_);
+      // The wind may have carried it under the ground.
+      set(lanes_, height_, [&](auto i) { return magnitude(get(height_, i)); });
+    }
     if (settings_.settles()) find_speeds();
     if (settings_.rain.exists()) find_scavenging();
     if (settings_.is_turbulent()) find_layer();
@@ -75,31 +78,6 @@ class Step {
     probe_ = {parcels_.position[0], parcels_.position[1], heights};
     read_air(OfAir::z_at_height, lanes, parcels_.position, probe_[2]);
     return probe_;
-  }
-
-  void find_depths() {
-    read_input(settings_.depth, lanes_, depth_);
-    set(lanes_, depth_,
-        [&](auto i) { return get(depth_, i) > depth_min ? get(depth_, i) : all_of(depth_min); });
-  }
-
-  // The square of the metres from which diffusion may take a particle into the layer.
-  Doubles squared_reach(std::ptrdiff_t i) const {
-    const double diffusivity =
-        settings_.diffusion.vertical + 0.01 * settings_.diffusion.horizontal;  // on a slope
-    return 36 * 2 * diffusivity * seconds(i);
-  }
-
-  // Where nothing is deposited, a height beyond the layer's reach does not matter, and may be left infinite.
-  void find_heights() {
-    LaneMask aloft = 0;
-    if (!settings_.deposits()) {
-      set(lanes_, height_, [&](auto i) { return get(depth_, i) + square_root(squared_reach(i)); });
-      aloft = weather_.surely_above(lanes_, height_);
-    }
-    read_air(OfAir::height, lanes_ & ~aloft, parcels_.position, height_);
-    // The wind may have carried it under the ground.
-    set(lanes_, height_, [&](auto i) { return if_in(aloft, i, all_of(INFINITY), magnitude(get(height_, i))); });
   }
 
   void find_speeds() {
@@ -180,6 +158,9 @@ class Step {
 
   // Inside are those that are in the layer, or fall into it.
   void find_layer() {
+    read_input(settings_.depth, lanes_, depth_);
+    set(lanes_, depth_,
+        [&](auto i) { return get(depth_, i) > depth_min ? get(depth_, i) : all_of(depth_min); });
     inside_ = among(lanes_, [&](auto i) {
       return (get(height_, i) <= get(depth_, i)) | (get(height_, i) - drop(i) <= get(depth_, i));
     });
@@ -348,9 +329,11 @@ class Step {
   void diffuse() {
     weather_.diffuse(lanes_ & ~inside_, settings_.diffusion);
     if (!settings_.is_turbulent()) return;
+    const double diffusivity =
+        settings_.diffusion.vertical + 0.01 * settings_.diffusion.horizontal;  // on a slope
     const LaneMask near = among(lanes_ & ~inside_, [&](auto i) {
       const Doubles gap = get(height_, i) - get(depth_, i);
-      return gap * gap < squared_reach(i);
+      return gap * gap < 36 * 2 * diffusivity * seconds(i);
     });
     if (near == 0) return;
     const Values& tops = at_heights(near, depth_)[2];

@@ -18,10 +18,6 @@ class Weather {
   // At the end of the step. For z_at_height, `values` first holds the heights. Where the field has no air, it
   // is the standard atmosphere.
   void air(detail::OfAir question, LaneMask lanes, const Vecs& at, Lanes<double>& values) const;
-  // As Field::surely_above().
-  LaneMask surely_above(LaneMask lanes, const Lanes<double>& heights) const {
-    return parcels_.is_batch ? field_.surely_above(lanes, parcels_.position, parcels_.time, heights) : 0;
-  }
   void wind(LaneMask lanes, Vecs& winds) const;
   // Under each particle, in the middle of the step, and in the units of its job::InputKind.
   void input(const detail::Input& input, LaneMask lanes, Lanes<double>& values) {

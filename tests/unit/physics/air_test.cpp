@@ -207,8 +207,6 @@ TEST(Bits, OfMixingJustUnderACeiling) {
       test.job().physics.builtin = "atmosphere";
       test.job().physics.parameters = {{"boundary_layer_height", 900.0}, {"vertical_diffusivity", 2.0}};
       expect_same_bits_however_traced(test);
-      test.job().physics.parameters.insert({{"friction_velocity", 0.05}, {"heat_flux", 0.0}});
-      expect_same_bits_however_traced(test);
     }
   }
 }
