@@ -3,8 +3,8 @@
 // Every height there is finite, and at least this times log(ground / z), less rounding. It is 0 if the brick
 // has a gap in its altitudes, or has air so odd that nothing is promised.
 //
-// A level's altitude is a mean of the brick's temperatures times its ascent. Within a layer, the skew takes at
-// most the share (warmest - coldest) / (warmest + coldest) from that.
+// A level's altitude is a mean of the brick's temperatures times its ascent. Within a layer, the skew takes
+// at most the share (warmest - coldest) / (warmest + coldest) from that.
 inline double least_scale_height(const Focus& focus, const Levels& levels, std::size_t temperature,
                                  std::ptrdiff_t levels_to_means) {
   const std::ptrdiff_t columns = focus.scalar_strides[2], points = columns * (levels.cells + 1);
@@ -17,7 +17,8 @@ inline double least_scale_height(const Focus& focus, const Levels& levels, std::
   Ints are_known = ~Ints{};
   for (const float* snapshot : {focus.earlier, focus.later}) {
     const float* const kelvins = snapshot + focus.slots[temperature].start;
-    // A gap at any level leaves the highest without a mean. A NaN under the ground is no gap, and is passed over.
+    // A gap at any level leaves the highest without a mean. A NaN under the ground is no gap, and is passed
+    // over.
     each_register(kelvins + (levels_to_means + AirColumn::first_level(levels)) * columns, columns,
                   [&](Floats means) { are_known &= means < INFINITY; });
     each_register(kelvins, points, [&](Floats these) {

@@ -346,7 +346,8 @@ class Procession {
 
 }  // namespace
 
-Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::SharedTable* sums, Effort effort) {
+Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::SharedTable* sums,
+                                   Effort effort) {
   const auto given = std::make_shared<const job::Submission>(std::move(submission));
   return [given, pace, sums, effort](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
     TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());

@@ -199,7 +199,9 @@ TEST(Bits, OfMixingJustUnderACeiling) {
   const std::array<Profile, 3> profiles = {
       [](const Vec&, double, double) { return 200; },
       [](const Vec& p, double, double ground) { return p[2] > 0.8 * ground ? 150 : 400; },
-      [](const Vec& p, double time, double ground) { return p[2] > ground ? NAN : weather(p, time, ground); }};
+      [](const Vec& p, double time, double ground) {
+        return p[2] > ground ? NAN : weather(p, time, ground);
+      }};
   for (const Kind kind : kinds) {
     for (const Profile& profile : profiles) {
       Case test = globe(kind, profile);
