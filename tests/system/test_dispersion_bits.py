@@ -195,6 +195,28 @@ def test_the_processes_in_any_mixture(tmp_path):
         assert [name in paths and paths[name].max() > 0 for name in ("dry", "wet")] == [bool(dry), bool(wet)]
 
 
+def test_a_python_physics_ignores_no_boundary_layer(tmp_path):
+    """Without turbulence the built-in physics mixes by its simple scheme, which in Python is a step of its own."""
+    keys = tomllib.loads((job := study(tmp_path)).read_text())
+    keys["physics"]["parameters"] = {"boundary_layer": "blh", "density": 2500}
+    job.write_text(tomli_w.dumps(keys))
+    wanted = tw.reference(job).mass
+    keys["physics"] = {"source": "ash.py", "parameters": keys["physics"]["parameters"]}
+    job.write_text(tomli_w.dumps(keys))
+    (tmp_path / "ash.py").write_text(SOURCES["ash.py"])
+    assert "tw.atmosphere.boundary_layer" in tidewright("reference", job, expect=2).stderr
+    (tmp_path / "ash.py").write_text(SOURCES["ash.py"].replace("tw.rk4,", "tw.rk4, tw.atmosphere.boundary_layer,"))
+    np.testing.assert_array_equal(tw.reference(job).mass, wanted)
+
+
+def test_snow_needs_the_fields_own_temperature(tmp_path):
+    keys = tomllib.loads((job := study(tmp_path)).read_text())
+    del keys["field"]["temperature"]
+    job.write_text(tomli_w.dumps(keys))
+    done = tidewright("reference", job, expect=None)
+    assert done.returncode and "field.temperature" in done.stderr
+
+
 @pytest.mark.parametrize("source", [None, "ash.py", "batch.cpp", "with_header.cpp"])
 def test_a_footprint_cannot_pass_over_deposition(tmp_path, source):
     if source == "with_header.cpp":

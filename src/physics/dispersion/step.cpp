@@ -46,6 +46,13 @@ void FieldView::disperse(const Dispersion& settings, detail::Parcels& parcels) c
   if (parcels.is_batch) parcels.lanes = in_batch(parcels.lanes);
   for (int axis = 0; settings.is_turbulent() && radius() == 0 && axis < 2; ++axis) check_axis(axis);
   if (pascals_per_unit() == 0) check_axis(2);
+  // The standard atmosphere never freezes near the ground.
+  if ((settings.snow_washout != settings.washout || settings.snow_rainout != settings.rainout) &&
+      !(field_.vertical.temperature && field_.vertical.has_air()))
+    complaint_.misuse(
+        "cannot tell snow from rain; name field.temperature, and where z is a height field.level_pressures, "
+        "or "
+        "remove snow_washout and snow_rainout");
   Weather weather(*this, field_, complaint_, readings_, parcels);
   TW_IN_VECTORS(sampler_.set(), take_step(settings, parcels, weather));
 }

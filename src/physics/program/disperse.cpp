@@ -22,6 +22,10 @@ class Settings {
   }
 
   const Dispersion& dispersion() const { return dispersion_; }
+  bool ignores_a_layer() const {
+    return !dispersion_.is_turbulent() && (holder_.parameters.contains("boundary_layer") ||
+                                           holder_.parameters.contains("boundary_layer_height"));
+  }
 
  private:
   static job::Physics parameters_in(const std::string& text) {
@@ -47,11 +51,11 @@ class Settings {
 };
 
 // It lasts until the next call.
-const Dispersion& dispersion_of(const std::string& text) {
+const Settings& settings_of(const std::string& text) {
   constexpr std::size_t known_max = 32;
   thread_local std::map<std::string, Settings> known;
   if (known.size() == known_max) known.clear();
-  return known.try_emplace(text, text).first->second.dispersion();
+  return known.try_emplace(text, text).first->second;
 }
 
 }  // namespace
@@ -63,7 +67,7 @@ void disperse(Context& context, const Call& call, Register* registers, LaneMask 
                                 &all.eddies[1],   &all.eddies[2],   &all.mass,        &all.depletion,
                                 &all.diameter,    &all.time,        &all.dt};
   for (std::size_t n = 0; n < arguments.size(); ++n) *arguments[n] = registers[call.from[n]].real;
-  context.field->disperse(dispersion_of(context.program->texts[call.text]), all);
+  context.field->disperse(settings_of(context.program->texts[call.text]).dispersion(), all);
   for (std::size_t n = 0; n < 8; ++n) registers[call.to[n]].real = *arguments[n];
   registers[call.to[8]].real = all.dry, registers[call.to[9]].real = all.wet;
   for (; lanes != 0; lanes &= lanes - 1) {
@@ -81,7 +85,15 @@ Result<> check_dispersions(const Program& program, const job::Job& job) {
   for (const Call& call : program.calls) {
     if (call.function->run != disperse) continue;
     try {
-      for (const detail::Input* input : dispersion_of(program.texts[call.text]).inputs()) {
+      const Settings& settings = settings_of(program.texts[call.text]);
+      if (settings.ignores_a_layer() &&
+          std::ranges::count(program.calls, function_named("mix_below"), &Call::function) == 0)
+        return bad_input(
+            "boundary_layer: without heat_flux the dispersion does not mix it; add the parameters of "
+            "turbulence, "
+            "or the step tw.atmosphere.boundary_layer, or give it another name if you have a scheme of your "
+            "own");
+      for (const detail::Input* input : settings.dispersion().inputs()) {
         if (input->variable.empty()) continue;
         if (const Result<> fit = job::check_input(job.field, job.timeline, input->parameter, input->variable);
             !fit)
