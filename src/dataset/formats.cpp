@@ -7,6 +7,7 @@
 #include "dataset/netcdf/classic.hpp"
 #include "dataset/netcdf/hdf5.hpp"
 #include "dataset/references.hpp"
+#include "dataset/zarr/documents.hpp"
 #include "dataset/zarr/zarr.hpp"
 
 namespace tidewright::dataset {

@@ -5,8 +5,6 @@
 
 namespace tidewright::dataset::zarr {
 
-Result<bool> is_store(platform::Objects& objects, const std::string& path);
-
 // An array that `file` pins is held to its pin. Any other is read as it is just now.
 OpenContainer open(platform::Objects& objects, const field::File& file, const Purpose& purpose);
 
