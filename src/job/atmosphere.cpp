@@ -7,6 +7,7 @@
 #include <tidewright/dispersion.hpp>
 
 #include "dataset/cf/units.hpp"
+#include "job/carried_rows.hpp"
 #include "job/grids.hpp"
 #include "job/surface_inputs.hpp"
 
@@ -55,7 +56,7 @@ bool is_dispersing_program(const Physics& physics) {
 bool has_dispersion(const Physics& physics) {
   const std::string_view library(reinterpret_cast<const char*>(physics.library.data()),
                                  physics.library.size());
-  return is_dispersing_program(physics) || physics.builtin == "atmosphere" ||
+  return is_dispersing_program(physics) || disperses(physics) ||
          library.find(detail::dispersion_mark) != library.npos;
 }
 
@@ -66,6 +67,21 @@ bool dispersion_is_given(const Physics& physics, const char* name) {
              : physics.parameters.contains(name);
 }
 
+// A gas may record a diameter of 0.
+bool has_diameters(const Submission& submission) {
+  const Seeding& seeding = submission.job.seeding;
+  if (submission.job.physics.parameters.contains("diameter") ||
+      std::ranges::any_of(seeding.releases, [](const Release& each) { return each.diameter.has_value(); }))
+    return true;
+  const std::size_t value = std::ranges::find(seeding.columns, "diameter") - seeding.columns.begin();
+  if (value == seeding.columns.size()) return false;
+  if (submission.carried) {
+    const std::optional<std::uint64_t> row = submission.carried->row_of_greatest(value);
+    return !row || submission.carried->read(*row, 1)[0].values[value] != 0;
+  }
+  return std::ranges::any_of(submission.seeds, [&](const Seed& seed) { return seed.values[value] > 0; });
+}
+
 }  // namespace
 
 bool deposits(const Physics& physics) {
@@ -74,12 +90,9 @@ bool deposits(const Physics& physics) {
                              [&](const char* name) { return dispersion_is_given(physics, name); });
 }
 
-bool ignores_diameters(const Job& job) {
-  const bool has_diameters = job.physics.parameters.contains("diameter") ||
-                             std::ranges::any_of(job.seeding.releases, [](const Release& each) {
-                               return each.diameter.has_value();
-                             });
-  return has_diameters && has_dispersion(job.physics) && !dispersion_is_given(job.physics, "density");
+bool ignores_diameters(const Submission& submission) {
+  const Physics& physics = submission.job.physics;
+  return has_dispersion(physics) && !dispersion_is_given(physics, "density") && has_diameters(submission);
 }
 
 bool disperses(const Physics& physics) {

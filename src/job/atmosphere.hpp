@@ -12,8 +12,12 @@ std::string why_not_above_ground(const field::Variable& variable);
 
 // Whether a tw::Dispersion takes mass from its particles.
 bool deposits(const Physics& physics);
-// Whether a parameter or a release gives diameters, and a tw::Dispersion has no density to settle them by.
-bool ignores_diameters(const Job& job);
+// Whether a parameter, a release, the seeds or an earlier job give diameters, and a tw::Dispersion has no
+// density to settle them by.
+bool ignores_diameters(const Submission& submission);
+constexpr std::string_view lack_of_density =
+    "diameter needs the particles' density too, or they would not settle; add one such as density = 2500. If "
+    "they are not to settle, or by a law of your own, leave the diameter out or give it another name";
 
 // For any physics but the built-in one, the rest do nothing.
 

@@ -261,7 +261,7 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   if (physics.builtin == "atmosphere") {
     physics.keywords = {"mass", "source"};
     physics.keyword_units = {{"mass", "kg"}};
-    if (physics.parameters.contains("density"))
+    if (disperses(physics))
       physics.keywords.emplace_back("diameter"), physics.keyword_units["diameter"] = "m";
     return physics;
   }

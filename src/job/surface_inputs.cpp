@@ -12,6 +12,8 @@ namespace tidewright::job {
 namespace {
 
 constexpr double running = INFINITY;  // as a period: a total that is never reset
+// Each snapshot of a total is rounded by itself, in GRIB to as much as an eighth of a millimetre.
+constexpr double rain_rounding_mm = 0.25;
 
 constexpr InputKind kinds[] = {{"boundary_layer", "m", 0, 20'000, 100},
                                {"boundary_layer_height", "m", 0, 20'000, 100},
@@ -49,6 +51,16 @@ tl::unexpected<Error> lacks_period(const field::Variable& variable) {
       R"([field] if each value is of the hour before its time, or "running" for a total that is never reset. If it )"
       R"(is a rate at its own time, write "none", and give its true units under [field.units])",
       variable.name));
+}
+
+// The time of the first sum whose period, by the files, begins later than that of the sum before.
+std::optional<double> first_reset(const field::Variable& variable, const std::vector<double>& times) {
+  if (!variable.periods || variable.steady || is_dated_by_middles(variable)) return std::nullopt;
+  const std::vector<double>& periods = *variable.periods;
+  const auto begin = [&](std::size_t k) { return times[k] - periods[periods.size() > 1 ? k : 0]; };
+  for (std::size_t k = 1; k < times.size(); ++k)
+    if (begin(k) > begin(k - 1) + 0.5) return times[k] + variable.lag.value_or(0);
+  return std::nullopt;
 }
 
 field::Variable& variable_for(const Section& keys, const std::string& name, field::Description& field) {
@@ -102,6 +114,7 @@ Result<Reading> reading_of(const field::Description& field, std::string_view par
   if (first == running && !reading.is_amount)
     return bad_input(
         fmt::format(R"("{}" is a rate, and so no running total; correct [field] periods)", name));
+  if (first == running && kind.units == "mm h-1") reading.fall_max = rain_rounding_mm * 3600 / reading.factor;
   if (variable->steady || is_dated_by_middles(*variable)) {
     const double length = std::abs(first);
     if (reading.is_amount && !(length > 0 && length < running)) return lacks_period(*variable);
@@ -166,6 +179,11 @@ void read_flux_keys(const Section& keys, field::Description& field) {
     field::Variable& variable = variable_for(periods, name, field);
     const double length = word == "none" ? 0 : word == "running" ? running : seconds_in(periods, name);
     if (length < 0) periods.refuse(name, R"(must be a duration such as "1h", "running" or "none")");
+    if (const auto reset = length == running ? first_reset(variable, field.times) : std::nullopt)
+      periods.refuse(name,
+                     fmt::format("the files say that its sum until {} began anew, so it is no running total; "
+                                 "remove the key, or if you have added up the sums, remove their bounds",
+                                 moment_text(*reset, field)));
     // The key gives a period's length, and does not move a mean from its middle.
     variable.periods = std::vector{is_dated_by_middles(variable) && length != running ? -length : length};
     if (word == "none") variable.periods.reset();

@@ -3,6 +3,8 @@
 // default.
 #pragma once
 
+#include <cmath>
+
 #include "base/result.hpp"
 #include "job/job.hpp"
 
@@ -29,6 +31,7 @@ struct Reading {
   double factor;     // to the kind's units, and upward
   bool is_amount;    // over its period, or else a rate
   bool has_periods;  // so it is read by Intervals. Otherwise it is interpolated, and times the factor
+  double fall_max = INFINITY;  // of a running total of rain, in its own units. More shows a reset
 };
 // The error gives the remedy.
 Result<Reading> reading_of(const field::Description& field, std::string_view parameter,
@@ -54,7 +57,7 @@ Result<Interval> interval_at(const field::Description& field, const Reading& rea
 Result<> check_input(const field::Description& field, const Timeline& timeline, std::string_view parameter,
                      std::string_view name);
 
-// [field.positive] and [field.periods], which overrule the files.
+// [field.positive] and [field.periods], which overrule the files, but for a reset that those show.
 void read_flux_keys(const Section& keys, field::Description& field);
 
 // A [[release]]'s.

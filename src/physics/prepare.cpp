@@ -173,11 +173,8 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
       return probe(submission, trajectory, confinement, bricks, source, false).map_error(blame);
     }));
   }
-  if (job::ignores_diameters(submission.job) && !asks_for_diameter(submission.job, *findings))
-    return bad_input(
-        "physics.parameters: diameter needs the particles' density too, or they would not settle; add one "
-        "such "
-        "as density = 2500, or give the size another name if you have a law of your own");
+  if (job::ignores_diameters(submission) && !asks_for_diameter(submission.job, *findings))
+    return bad_input(fmt::format("physics.parameters: {}", job::lack_of_density));
   TW_TRY(job::complete_grids(submission.job));
   job::warn_of_unseen_decay(submission.job);
   for (const auto& [name, value] : physics.parameters) {

@@ -115,6 +115,46 @@ def test_a_users_physics_needs_a_density_for_its_diameters(tmp_path, source):
         said(0)
 
 
+@pytest.mark.parametrize("source", [None, "batch.cpp", "ash.py"])
+def test_diameters_that_are_brought_need_a_density_too(tmp_path, source):
+    if source:
+        (tmp_path / source).write_text(SOURCES[source])
+    physics = source and {"source": source}
+    first = study(tmp_path, physics, time={"end": "2020-01-01T01:00:00Z"})
+    tidewright("reference", first, "-o", tmp_path / "ash.nc")
+    xr.load_dataset(tmp_path / "ash.nc").drop_vars("diameter").to_netcdf(tmp_path / "sizeless.nc")
+    (tmp_path / "ash.csv").write_text("lon,lat,z,diameter\n4,50,80000,0\n5,50,80000,1e-5\n")
+    (tmp_path / "gas.csv").write_text("lon,lat,z,diameter\n4,50,80000,0\n")
+    keys = tomllib.loads(first.read_text()) | {"grid": [], "release": []}
+    del keys["physics"]["parameters"]["density"]
+
+    def said(particles, expect, start, *options):
+        keys["time"] |= {"start": f"2020-01-01T0{start}:00:00Z", "end": f"2020-01-01T0{start + 1}:00:00Z"}
+        first.write_text(tomli_w.dumps({name: each for name, each in keys.items() if each} | {"particles": particles}))
+        return tidewright("reference", first, *options, expect=expect).stderr
+
+    assert "density = 2500" in said({"from": "ash.nc"}, 2, 1)
+    said({"from": "sizeless.nc"}, 0, 1)
+    values = {"values": ["diameter"]} if source == "batch.cpp" else {}
+    assert "density = 2500" in said({"file": "ash.csv"} | values, 2, 0)
+    said({"file": "gas.csv"} | values, 0, 0, "-o", tmp_path / "gas.nc")
+    said({"from": "gas.nc"}, 0, 1)
+
+
+def test_a_diameter_that_python_gives_itself_needs_a_density(tmp_path):
+    def swell(p, field, dt):
+        if p.lon > 8:
+            p.diameter = 1e-5
+
+    study(tmp_path)
+    field = {"files": [str(tmp_path / "m0.nc")], "wind": ["u", "v", "w"], "temperature": "t"}
+    common = {"runtime": "1h", "step": "10min", "parameters": {"dry_velocity": 0.01}, "y": [52.0] * 2, "z": [8e4] * 2}
+    own = tw.physics(tw.rk4, swell, tw.atmosphere.dispersion)
+    tw.trace(own, field, x=[3.0, 4.0], **common)
+    with pytest.raises(tw.TidewrightError, match="density = 2500"):
+        tw.trace(own, field, x=[3.0, 13.0], **common)
+
+
 def test_from_python(tmp_path):
     study(tmp_path)
     options = {key: each for key, each in FIELD.items() if key != "scalars"}

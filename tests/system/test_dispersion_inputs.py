@@ -144,8 +144,30 @@ def test_rain_keeps_its_hour_beside_mean_winds(tmp_path, method, units, periods,
 def test_periods_that_cannot_be_right(tmp_path):
     ds = air([0, 1, 2, 3], tp=([0, 5, 1, 0], "mm"))
     assert "overlap" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "3h"}), expect=2).stderr
-    assert "its period" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=1).stderr
+    assert "was reset" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=1).stderr
     assert "no scalar" in tidewright("reference", rained(tmp_path, ds, periods={"pt": "1h"}), expect=2).stderr
+
+
+@pytest.mark.parametrize("sense", [1, -1])
+@pytest.mark.parametrize(("units", "millimetre"), [("mm", 1), ("m", 1e-3), ("kg m-2", 1)])
+def test_a_running_total_may_fall_only_by_its_rounding(tmp_path, units, millimetre, sense):
+    def job(*totals):
+        ds = air([0, 3, 6], tp=(np.array(totals) * millimetre, units))
+        return rained(tmp_path, ds, sense * 6 * 3600, periods={"tp": "running"})
+
+    assert np.abs(millimetres(job(0, 3, 2.875))) == pytest.approx([1, 1, 1, 0, 0, 0][::sense], abs=1e-5)
+    assert "was reset" in tidewright("reference", job(0, 3, 2.5), expect=1).stderr
+
+
+def test_on_trust_a_reset_total_that_still_rises(tmp_path):
+    """1, 2 and 4 mm fell, and the total began anew before the last. Sound totals of 1, 2 and 1 mm are the same."""
+    ds = air([0, 1, 2, 3], tp=([0, 1, 3, 4], "mm", {"cell_methods": "time: sum"}))
+    assert millimetres(rained(tmp_path, ds, periods={"tp": "running"})) == pytest.approx([1, 2, 1], abs=1e-5)
+    ds["time_bnds"] = (("time", "two"), np.array([[-1.0, 0], [-1, 1], [-1, 2], [2, 3]]))
+    assert "began anew" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=2).stderr
+    assert millimetres(rained(tmp_path, ds)) == pytest.approx([1, 2, 4], abs=1e-5)
+    ds["time_bnds"][3, 0] = -1
+    assert millimetres(rained(tmp_path, ds, periods={"tp": "running"})) == pytest.approx([1, 2, 1], abs=1e-5)
 
 
 def write_forecast(path, centre, fields):
@@ -198,6 +220,9 @@ def test_gribs_periods_may_overlap_as_gfs_s_do(tmp_path, code, statistic, period
     write_forecast(tmp_path / "air.grib", "kwbc", [(code, statistic, periods)])
     job = on_grib(tmp_path, RAIN | {"rain": scalar_in(tmp_path)}, PUFF | {"count": 1})
     assert millimetres(job) == pytest.approx([1, 3, 2], abs=1e-4)
+    running = f'field.periods={{ {scalar_in(tmp_path)} = "running" }}'
+    job = on_grib(tmp_path, RAIN | {"rain": scalar_in(tmp_path)}, PUFF)
+    assert "began anew" in tidewright("reference", job, "--set", running, expect=2).stderr
 
 
 def test_of_the_two_sums_in_each_file_of_gfs_the_shorter_is_read(tmp_path):

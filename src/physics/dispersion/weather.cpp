@@ -91,6 +91,11 @@ void Weather::read_periods(const job::Reading& reading, LaneMask lanes, const La
   });
   for (int end = 0; end < 2; ++end) scalar(reading.variable->name, asked[end], times[end], sampled[end]);
   each_lane(lanes, [&](int i) {
+    if (sampled[0][i] - sampled[1][i] > reading.fall_max)
+      complaint_.misuse(fmt::format(
+          R"(cannot use "{}" as its {}: it falls from {:g} to {:g}, so it was reset; correct [field] periods, or )"
+          "supply the differences",
+          reading.variable->name, reading.kind->parameter, sampled[0][i], sampled[1][i]));
     values[i] = 0;
     for (int end = 0; end < 2; ++end)
       values[i] += weights[end][i] != 0 ? weights[end][i] * sampled[end][i] : 0;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <tidewright/dispersion.hpp>
 
+#include "job/atmosphere.hpp"
 #include "job/surface_inputs.hpp"
 #include "physics/calls/parameters.hpp"
 
@@ -67,7 +68,12 @@ void disperse(Context& context, const Call& call, Register* registers, LaneMask 
                                 &all.eddies[1],   &all.eddies[2],   &all.mass,        &all.depletion,
                                 &all.diameter,    &all.time,        &all.dt};
   for (std::size_t n = 0; n < arguments.size(); ++n) *arguments[n] = registers[call.from[n]].real;
-  context.field->disperse(settings_of(context.program->texts[call.text]).dispersion(), all);
+  const Dispersion& dispersion = settings_of(context.program->texts[call.text]).dispersion();
+  // The program itself may have given a diameter, which `submit` cannot see.
+  for (LaneMask left = dispersion.settles() ? 0 : lanes; left != 0; left &= left - 1)
+    if (all.diameter[std::countr_zero(left)] > 0)
+      throw Complaint::Misuse{fmt::format("cannot disperse: {}", job::lack_of_density)};
+  context.field->disperse(dispersion, all);
   for (std::size_t n = 0; n < 8; ++n) registers[call.to[n]].real = *arguments[n];
   registers[call.to[8]].real = all.dry, registers[call.to[9]].real = all.wet;
   for (; lanes != 0; lanes &= lanes - 1) {
