@@ -74,6 +74,8 @@ class Rows {
     toml::array place{number("x"), number("y")};
     if (has("z")) place.push_back(number("z"));
     keys.insert("place", std::move(place));
+    if (has("name") && cell("name").empty())
+      table.refuse("its name is empty; give it one, or remove the column");
     if (has("name")) keys.insert("name", cell("name"));
     for (const char* role : {"height", "count", "mass"})
       if (has(role)) keys.insert(role, number(role));

@@ -403,6 +403,12 @@ def test_a_table_of_releases_may_have_remarks(tmp_path):
             traced(heading, cell)
 
 
+def test_a_row_of_releases_without_its_name(tmp_path):
+    (tmp_path / "rows.csv").write_text("name,lon,lat,count\nmast,5,0,1\n,6,0,1\n")
+    with pytest.raises(tw.BadInput, match="line 3: its name is empty"):
+        trace(releases=[{"file": "rows.csv", "height": 10}])
+
+
 @tw.physics(mass=(1.0, "kg"))
 def decay(p, field, dt, half_life_days=1.0):
     p.mass *= 0.5 ** (abs(dt) / DAY / half_life_days)
