@@ -39,8 +39,27 @@ So were these:
 ## What is left
 
 - Without turbulence, dry loss is of first order in the step. At 1 cm/s the simple boundary layer kept 0.46, 0.47 and 0.59 at 2, 10 and 60 min. For 16 µm dust, backward was 13% under forward at 10 min, and 4% at 3 min. The manual now warns of long steps.
-- `periods = "running"` is believed. If the total is reset after all, that interval's rain is lost, and the job fails only where it falls by over 1 mm/h.
 - Lagged members' totals need that key, though each member's files give its periods.
-- A physics of one's own with a `diameter` but no `density` is now refused if it uses the dispersion, unless its C++ asks for the diameter itself. Diameters from a seed file or an earlier job are not, since they may only be carried along.
 - A file whose own `positive` or standard name is false after an edit cannot be told from a true one.
 - Heat and stress are still read in the step's middle.
+
+## Resets and diameters
+
+The review left two possible wrong answers. Each rested on a guess of ours.
+
+**A total that is reset, under `periods = "running"`.** Its differences were held to the noise of a rate, 1 mm/h. So three-hourly totals could fall by 3 mm unnoticed, which no packing explains. And the key overruled GRIB's step ranges and CF's bounds, even where those showed the reset.
+
+| Option | Why, or why not |
+|---|---|
+| Fail at any fall | GRIB rounds each snapshot by itself, so sound totals fall a little in dry cells. |
+| Take a fall for a reset, and the new value for the rain | Another guess, which rounding would set off. It misses a reset after which the total is higher. |
+| Read every total at `submit` | It finds nearly every real reset, since some cell falls. But it reads a whole variable of every member on one machine. |
+| **Chosen:** refuse the key where the files show a reset, and fail the job at a fall of over 0.25 mm | That is two steps of an eighth of a millimetre, the coarsest packing that we expect. It is an amount, since rounding does not grow with the interval. |
+
+What stays on trust is a false declaration, in files without periods, where no particle meets such a fall. Totals of 0, 1, 3 and 4 mm are sound if 1 mm fell in the last hour, and reset if 4 mm did: the bytes are equal.
+Time bounds or GRIB's ranges close it, and without any key the job is refused. `test_on_trust_a_reset_total_that_still_rises` shows all three. Totals of heat and stress may fall, so only their files' periods can show a reset.
+A reset that falls only in cells which no particle visits does leave a sign, which we do not read.
+
+**Diameters without a density.** Those of a seed file or an earlier job passed, "since they may only be carried along". So ash that went on without its `density` stopped settling, and nothing was said.
+Now any diameter but 0 is refused if the physics has the dispersion and no density. A gas may record 0, so that passes. Reading found a third way in: a Python step or default may set `p.diameter`, which `submit` cannot see, so that is checked in the step.
+C++ that asks for the diameter itself may have its own law, as before. `"atmosphere"` with no parameter of turbulence or deposition still ignores such a column, as `"rk4"` does, and as it did in 0.13.0.
