@@ -1,6 +1,7 @@
 """Winds that could be read in two ways are refused, and their remedies give the right paths."""
 
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -169,3 +170,20 @@ def test_a_machine_without_grib_tables_does_not_blame_the_file(tmp_path, folder)
     done = subprocess.run([*hidden, BINARY, "reference", job], capture_output=True, text=True, timeout=PATIENCE_S)
     assert "cannot read its tables" in done.stderr
     assert "damaged" not in done.stderr
+
+
+def test_a_node_without_grib_tables_leaves_the_job_to_the_others(start_cluster, tmp_path):
+    hidden = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs none /usr/share/eccodes/definitions && exec "$@"', "-"]
+    if subprocess.run([*hidden, "true"], capture_output=True).returncode:
+        pytest.skip("this needs root, for a namespace of mounts")
+    winds = [(name, 100, 50_000, hour, speed) for hour in (0, 2) for name, speed in (("u", 10), ("v", 0))]
+    write_grib(tmp_path / "w.grib", [grib_message(*wind) for wind in winds])
+    cluster = start_cluster(3)
+    cluster.down()
+    subprocess.run([*hidden, BINARY, "up", "--dir", cluster.folder], check=True, timeout=PATIENCE_S)
+    job = cluster.submit(job_for(tmp_path, "w.grib", seed=(2, 0, 500)))
+    until(lambda: "cannot read its tables" in cluster.status(job)["reason"], "it says why it waits")
+    os.kill(cluster.pid(2), signal.SIGKILL)
+    until(lambda: sum(node["standing"] == "absent" for node in cluster.status()["nodes"]) == 1, "the node has gone")
+    cluster.up().wait(job)  # only that one has its tables
+    assert last_place(cluster.read(job))[0] == moved_at(10)

@@ -351,6 +351,27 @@ def test_a_large_wind_keeps_its_fingerprint(cluster, tmp_path):
     assert cluster("fingerprint", job).stdout == cluster("fingerprint", job).stdout
 
 
+def test_a_fingerprint_does_not_fetch_a_large_wind_over_and_over(cluster, tmp_path):
+    """The server ignores ranges, so each piece costs all that lies before it."""
+    size, ends = 40 << 20, []
+    for hour in range(8):
+        flat(hours=[hour]).to_netcdf(tmp_path / f"{hour}.nc", format="NETCDF3_64BIT")
+        os.truncate(tmp_path / f"{hour}.nc", size)
+
+    def whole(request):
+        request.reply(200, length=size, **STAMPS)
+        if request.command == "GET":
+            ends.append(min(int(request.headers.get("Range", "").partition("-")[2] or size), size))
+            with (tmp_path / request.path[1:]).open("rb") as file:
+                shutil.copyfileobj(file, request.wfile)
+        return True
+
+    with stores.unreliable(tmp_path) as server:
+        server.intercept = whole
+        cluster("fingerprint", job_for(tmp_path, f"{server.url}/{{0,1,2,3,4,5,6,7}}.nc"))
+    assert 0 < sum(ends) <= 256 << 20
+
+
 def test_an_edit_between_describing_and_summing_is_refused(cluster, tmp_path):
     """The job would have the old coordinates and the new values."""
     for name, winds in ("w.nc", flat(10, points=64)), ("new.nc", flat(30, points=64)):

@@ -83,5 +83,51 @@ TEST(CutOff, ANodeThatMissedTheRegistrysGoingBackOverrulesNoEnd) {
   world.end();
 }
 
+// The client's contacts are the first three nodes.
+TEST(CutOff, ContactsThatMissedTheNewsOverruleNoEnd) {
+  World world(1);
+  begin_in(world.registry);
+  Cluster cluster(world, {});
+  for (std::size_t node = 0; node < 5; ++node) {
+    const std::string host = fmt::format("h{}", node);
+    cluster.add({.address = host + ":1", .host = host, .field_memory_bytes = MiB});
+    cluster.start(node);
+    cluster.idlers.insert(node);
+  }
+  JobId deleted{}, cancelled{};
+  User user(world, cluster, "user", [&](client::Client& client) {
+    sleep(client, 5s);
+    const job::Submission submission = plain_scenario({"a"}).errands[0].job.submission;
+    deleted = client.submit(submission).value(), cancelled = client.submit(submission).value();
+    sleep(client, 10s);
+    for (const std::size_t near : {0, 1, 2}) {
+      world.registry.cut_off.insert(cluster.machine(near).number);
+      for (const std::size_t far : {3, 4}) {
+        world.fabric.cut(cluster.machine(near).number, cluster.machine(far).number);
+        world.fabric.cut(cluster.machine(far).number, cluster.machine(near).number);
+      }
+    }
+    sleep(client, 30s);
+    ASSERT_TRUE(client.erase(deleted));
+    ASSERT_TRUE(client.cancel(cancelled));
+    sleep(client, 3s);
+    world.registry.down = true;
+    sleep(client, 10s);
+  });
+  User stranger(world, cluster, "stranger", [&](client::Client& client) {
+    const std::vector<control::JobStatus> jobs = client.cluster_status().value().jobs;
+    ASSERT_EQ(jobs.size(), 1U);
+    EXPECT_EQ(jobs[0].state, control::JobState::cancelled);
+    EXPECT_EQ(client.status(cancelled).value().state, control::JobState::cancelled);
+    const Result<control::JobStatus> gone = client.status(deleted);
+    EXPECT_TRUE(!gone && gone.error().kind == Error::Kind::bad_input);
+  });
+  for (User* each : {&user, &stranger}) {
+    each->start();
+    EXPECT_TRUE(world.run_until([&] { return each->finished(); }, 20min));
+  }
+  world.end();
+}
+
 }  // namespace
 }  // namespace tidewright::sim
