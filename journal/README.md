@@ -17,6 +17,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Closed pools on 240 machines](pools-on-240-machines.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [A pool does without its starved machines, and steals from the late](starved-machines.md)
+- [0.16.0 on small machines, and seeds on shared hosts](small-machines-on-0.16.0.md)
 - [Compressed archives: the usual GRIB is unpacked in place, and levels go round](compressed-archives.md)
 - [What a byte of wind costs, and slabs that follow the bricks](a-byte-of-wind.md)
 - [Wind in vectors, and bricks that are woven when a step needs them](woven-bricks.md)

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 // An asker that has been quiet for this long has probably gone on to another member.
 constexpr platform::Duration cursor_lifetime = 20s;
 constexpr platform::Duration active_for = 1s;
+constexpr platform::Duration furthest_life =
+    3s;  // longer than the pacer waits for an asker that stands still
 constexpr platform::Duration ended_after = 200ms;  // for a moment, all particles may be between nodes
 
 }  // namespace
@@ -34,7 +36,10 @@ void Cursors::note_heard(Cursor& cursor, std::uint64_t member) {
 void Cursors::move(Cursor& cursor, const Place& place, std::uint32_t oldest) const {
   cursor.oldest_snapshot = oldest;
   const double before = std::exchange(cursor.oldest, place.field.times[oldest] * cursor.direction);
-  if (cursor.oldest > before) {
+  if (before >= cursor.furthest) cursor.left_furthest_at = clock_.now();
+  if (clock_.now() - cursor.left_furthest_at > furthest_life) cursor.furthest = before;
+  if (cursor.oldest > cursor.furthest) {
+    cursor.furthest = cursor.oldest;
     cursor.advanced_at = clock_.now();
     cursor.awaited_since.reset();
   }

@@ -29,7 +29,10 @@ struct Cursor {
   double oldest = 0;            // that it still needs
   double newest = 0;            // that it has asked for
   double front_when_heard = 0;  // the furthest that any asker's `oldest` had been
-  platform::Instant heard_at, advanced_at;
+  // An asker's `oldest` includes hearsay, and may swing to and fro while nothing is stepped. So it has
+  // advanced only once it passes this mark, which falls when it has stayed behind for a while.
+  double furthest = -std::numeric_limits<double>::infinity();
+  platform::Instant heard_at, advanced_at, left_furthest_at;
   // Since when others have waited for it to get further, if they have; and when it was last asked to tell.
   std::optional<platform::Instant> awaited_since, watched_at;
 };

@@ -131,6 +131,36 @@ TEST_F(Drifting, NobodyWaitsLongForOneThatHasStopped) {
   EXPECT_LT(race({{0, job_id}, {1, job_id}}, 2), 5s);
 }
 
+TEST_F(Drifting, NorForOneThatSwingsToAndFro) {
+  start(files, 3, 2.5);
+  std::uint32_t swings = 0;
+  const std::function<void()> swing = [&] {
+    const std::uint32_t oldest = ++swings % 2;
+    wind(1).set_oldest(0, oldest);
+    if (swings == 1) fetch(1, {0, oldest, 0});
+    world_.after(300ms, swing);
+  };
+  swing();
+  EXPECT_LT(race({{0, job_id}, {2, job_id}}), 6s);
+}
+
+TEST_F(Drifting, OneThatHasBegunAgainAdvancesAgain) {
+  start(files, 1, 2.5);
+  const platform::Clock& clock = nodes_[0]->process.platform().clock;
+  Cursors cursors(clock);
+  const Cursors::Place place{job_id, 1, job_->field, 0, false};
+  const auto advances_to = [&](std::uint32_t oldest, platform::Duration after) {
+    world_.run_for(after);
+    cursors.note_ask(place, oldest, oldest);
+    return cursors.of(Moment::of(job_->field, 0, 0).member).begin()->second.advanced_at == clock.now();
+  };
+  EXPECT_TRUE(advances_to(12, 1s));
+  EXPECT_FALSE(advances_to(0, 10s));
+  EXPECT_FALSE(advances_to(1, 1s));
+  EXPECT_TRUE(advances_to(2, 3s));
+  EXPECT_TRUE(advances_to(3, 100ms));
+}
+
 TEST_F(Drifting, ASmallJobDoesNotWaitForALargeOne) {
   start(files, 2, 3.5);
   const auto large = std::make_shared<job::Job>(*job_);

@@ -1,0 +1,31 @@
+# 0.16.0 on small machines
+
+**The questions,** written before the runs. Only 34 core-hours could be rented, which rules out 240 machines.
+
+1. [Starved machines and the long lead](starved-machines.md) were tuned on machines of 8 cores, with one member. Do they help or harm an ensemble on machines of 2? One machine cannot tell, since it has no starved hosts and no tunnels.
+2. How does the release compare with 0.13.0 there, and what do a pause, a lost coordinator and a lost zone cost it?
+
+**The method.** 24 rented AMD EPYC machines of 2 cores, as in [the run on 240](pools-on-240-machines.md), with `slice --members 4`. Their speeds differ, and their links are tunnels that use the cores. Four trajectories of each job were checked.
+
+## The first question
+
+The program was 8f556522, with rules switched by words in the job's name, as in 9a360962. The columns ran in turn, twice, after a job of six hours.
+
+| Seconds from `submit` to done | As released | No machine is called starved | That, with a lead of 4 | Fixed owners, as with a disk cache |
+|---|---|---|---|---|
+| The plume, 72 hours | 18.8, 16.9 | 17.0, 17.8 | 16.7, 17.0 | |
+| Even, 24 hours | 11.2, 10.4 | 10.5, 11.5 | | 11.8, 12.4 |
+
+**Neither rule helps or harms here.** Up to three machines were called starved at once. In the plume, threads had a task for nine tenths of the time, and waited for wind or other nodes for a twentieth. So these machines are bound by their processors, which the tunnel and the host share.
+
+Fixed owners cost the even job 12%. It hops 10.5 million times for 6.5, and sends 12 GB for 9. We left that, since [each cure](closed-pools.md#not-done-dealing-tiles-under-a-disk-cache) costs a later job more.
+
+## A new coordinator's cuts were not the cost
+
+We meant to have a new coordinator take over its pools' cuts from the nodes, since its loss had once cost 3.4 s. The simulator said not to. `simulate slice 12 72 48` took 14.45 s, 14.57 if the coordinator lost power half way, and 14.60 if another machine did.
+The successor led after 1.3 s, and had cut all three pools 0.7 s later. But each pool is cut about once a second anyway, and the others went on stepping meanwhile.
+
+## Seeds on shared hosts
+
+Only one drawn job in sixteen read files, for four snapshots at most, and no drawn host starved its machine. So the main job's own rules had little but stories.
+Seeds from 8000000000000 now trace files for up to fifteen snapshots while hosts starve machines in spells. Nearly all shed bricks, and two fifths deal tiles. Five of the first 2,500 stalled, all by [one old bug](bugs/bug-sim-12-a-reader-waits-for-an-asker-that-swings.md).
