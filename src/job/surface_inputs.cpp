@@ -47,9 +47,10 @@ bool is_dated_by_middles(const field::Variable& variable) {
 
 tl::unexpected<Error> lacks_period(const field::Variable& variable) {
   return bad_input(fmt::format(
-      R"(the files do not say over what period "{0}" was summed or averaged. Add periods = {{ "{0}" = "1h" }} under )"
+      R"(the files do not say over what period before its time "{0}" was summed or averaged. Add periods = {{ "{0}" = "1h" }} under )"
       R"([field] if each value is of the hour before its time, or "running" for a total that is never reset. If it )"
-      R"(is a rate at its own time, write "none", and give its true units under [field.units])",
+      R"(is a rate at its own time, write "none", and give its true units under [field.units]. If it is of the )"
+      "hour after or around its time, no key will do: date it by the period's end",
       variable.name));
 }
 
@@ -63,10 +64,22 @@ std::optional<double> first_reset(const field::Variable& variable, const std::ve
   return std::nullopt;
 }
 
+// Empty, unless some files say one sign and some the other. Then no key is right for all.
+std::string why_signs_conflict(const field::Description& field, std::string_view name) {
+  if (std::ranges::count(field.decisions, fmt::format("sign of {}", name), &field::Decision::subject) < 2)
+    return {};
+  return fmt::format(
+      R"("{}" is upward in some files, and downward in others; turn it round in one kind, and say so )"
+      "in its attribute positive, or give each kind a job",
+      name);
+}
+
 field::Variable& variable_for(const Section& keys, const std::string& name, field::Description& field) {
   const auto found = std::ranges::find(field.variables, name, &field::Variable::name);
   if (found == field.variables.end() || found - field.variables.begin() < field.wind_components)
-    keys.refuse(name, "the physics reads no scalar of that name; correct it, or remove it");
+    keys.refuse(name,
+                "the physics reads no scalar of that name; correct it, remove it, or for a physics of your "
+                "own add it to field.scalars");
   return *found;
 }
 
@@ -102,6 +115,7 @@ Result<Reading> reading_of(const field::Description& field, std::string_view par
   Reading reading{&kind, &*variable, as_rate ? *as_rate : *as_amount, !as_rate,
                   variable->periods.has_value()};
   if (parameter == "heat_flux") {
+    if (const std::string why = why_signs_conflict(field, name); !why.empty()) return bad_input(why);
     if (!variable->counts_upward)
       return bad_input(fmt::format(
           R"(the files do not settle the sign of "{0}". Add positive = {{ "{0}" = "down" }} under [field] if it is )"
@@ -169,6 +183,7 @@ void read_flux_keys(const Section& keys, field::Description& field) {
   for (const std::string& name : signs.keys()) {
     const std::string word = signs.text(name, "\"down\"");
     if (word != "up" && word != "down") signs.refuse(name, R"(must be "up" or "down")");
+    if (const std::string why = why_signs_conflict(field, name); !why.empty()) signs.refuse(name, why);
     variable_for(signs, name, field).counts_upward = word == "up";
     std::erase_if(field.decisions,
                   [&](const field::Decision& each) { return each.subject == "sign of " + name; });

@@ -59,6 +59,14 @@ def test_heat_in_doubt_is_refused(tmp_path, name, variable, word):
     assert word in tidewright("reference", heated(tmp_path, name, variable), expect=2).stderr
 
 
+def test_no_key_gives_one_sign_to_files_that_declare_both(tmp_path):
+    """As those of GFS and ECMWF do in one ensemble."""
+    air([0, 1], heat=(-256, "W m-2", DOWN)).to_netcdf(tmp_path / "other.nc")
+    for keys in ({}, {"positive": {"heat": "up"}}):
+        job = heated(tmp_path, "heat", (256, "W m-2", UPWARD), files=["air.nc", "other.nc"], **keys)
+        assert "upward in some files" in tidewright("reference", job, expect=2).stderr
+
+
 def test_joules_that_pass_for_watts_fail_the_job(tmp_path):
     assert (
         "outside -5000 to 5000"
@@ -104,6 +112,8 @@ def test_a_sums_bounds_give_its_period(tmp_path):
     assert "period" in tidewright("reference", rained(tmp_path, ds), expect=2).stderr
     ds["time_bnds"] = (("time", "two"), ds.time.values[:, None] + [-1, 0])
     assert millimetres(rained(tmp_path, ds)) == pytest.approx([0, 2, 1], abs=1e-5)
+    ds["time_bnds"] = ds.time_bnds + 1
+    assert "date it by the period's end" in tidewright("reference", rained(tmp_path, ds), expect=2).stderr
 
 
 def test_a_field_that_is_cut_to_the_run_keeps_each_snapshots_period(tmp_path):
