@@ -1,5 +1,6 @@
 #include "cluster.hpp"
 #include "placement/owners.hpp"
+#include "supply/cursors.hpp"
 #include "supply/readers.hpp"
 
 namespace tidewright::supply {
