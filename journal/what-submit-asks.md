@@ -60,6 +60,8 @@ Nothing is noted if a read failed, since `Watched` refuses such a conclusion onl
 Dates in names have too many forms, so the names give only the order. The first, second and last files must show one file for each step, and those near the run must then have just the times expected. Otherwise, or on any error, all are opened.
 The first file stays, since it sets the axes' bits. Files that are passed over still count as inputs, which an export may not overwrite.
 
+A distant file that repeats a time of the run goes unseen, while all bytes that are read are those of a sound archive. No declaration closed that, so `scan_all = true` now has every file opened.
+
 It is only for the built-in physics. A user's may read the wind "at any time", or count the snapshots, and would then interpolate across the files left out. To refuse that would break programs that work.
 
 ## A million timed seeds

@@ -283,6 +283,12 @@ def test_names_that_mislead_change_nothing(archive, flaw):
         assert Reference(archive.job("", 40, 46, **keys)).digest == digest
 
 
+def test_on_trust_a_file_that_is_not_opened_has_the_time_of_its_name(archive):
+    archive.set_hour("w70.nc", 43)
+    assert Reference(archive.job("", 40, 46)).digest == archive.digest_of_whole(40, 46)
+    assert "w70.nc" in tidewright("reference", archive.job("", 40, 46, scan_all=True), expect=2).stderr
+
+
 def test_a_users_physics_may_read_at_any_time(archive):
     digest = archive.digest_of_whole(10, 12, physics=READS_FAR_AHEAD)
     assert Reference(archive.job("", 10, 12, physics=READS_FAR_AHEAD)).digest == digest
