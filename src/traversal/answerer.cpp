@@ -145,7 +145,7 @@ void Answerer::note_finished(const Work& work) {
   if (work.error) {
     for (const Work::Visit& visit : work.visits) note(visit.particles.joined(room));
   } else if (!work.visits.empty()) {
-    for (const Bins::Bin& bin : *work.departures) note(bin.contents());
+    for (const Bins::Bin& bin : work.bench->departures) note(bin.contents());
   }
 }
 

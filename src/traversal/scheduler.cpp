@@ -421,7 +421,7 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   if (work.bricks.bricks_read().size() > 2 * work.visits.size() && !work.visits.empty())
     read_ahead_for_strays(work);
   if (sweeps() && steps > 0)
-    for (const Bins::Bin& bin : *work.departures)
+    for (const Bins::Bin& bin : work.bench->departures)
       sweep_.note_left(Departure::of(bin.key).brick, bin.used);
   for (Work::Visit& visit : work.visits) {
     const std::size_t particles = visit.particles.bytes() / kit_.particle_bytes;

@@ -252,10 +252,9 @@ std::unique_ptr<Work> Traversal::choose_work() {
   work->view = view_;
   work->self = self_;
   work->cut = dispatcher_.cut_version();
-  work->benches = benches_;
-  if (idle_departures_.empty()) idle_departures_.push_back(std::make_unique<Bins>());
-  work->departures = std::move(idle_departures_.back());
-  idle_departures_.pop_back();
+  if (idle_benches_.empty()) idle_benches_.push_back(std::make_unique<Workbench>(*kit_));
+  work->bench = std::move(idle_benches_.back());
+  idle_benches_.pop_back();
   return work;
 }
 
@@ -271,14 +270,14 @@ void Traversal::note_fitness(const std::optional<Error>& error) {
 
 // A slow seed takes turns with other jobs. The processor's time counts, so a crowded machine's turns are as
 // few.
-void Traversal::finish_seeding(Work& work) {
+void Traversal::finish_seeding(Work& work, const Workbench& bench) {
   if (work.seeds_left == 0 && work.seeds_recount) return recounter_.take_seeded(*work.seeding);
   if (work.seeds_left == 0) return ledger_.take_seeded(std::move(*work.seeding));
   constexpr double turn_s = 0.2;
   double used_s = 0;  // in the simulator, where a worker's real time must not count
   if (work.processor_time) {
     used_s = std::max(platform::seconds(*work.processor_time - work.bricks.time_loading()), 0.0) +
-             work.worker_seeding_s;
+             bench.stepper->worker_seeding_s();
   }
   const double count =
       static_cast<double>(work.seeding_turn.count_max) * turn_s / std::max(used_s, turn_s / 64);
@@ -295,7 +294,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
   answerer_.note_finished(work);
   if (work.handles_results()) return finish_ledger_work(work);
   scheduler_.finish(work, took);
-  Bins& departures = *idle_departures_.emplace_back(std::move(work.departures));
+  Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
   if (work.errand) work.errand->finish(!work.error);
   if ((work.seeding || !work.visits.empty() || work.error) && !work.bricks.has_failed())
     note_fitness(work.error);
@@ -307,7 +306,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
   }
   homes_changed_ |= work.visits.empty();
   if (work.errand) return;
-  if (work.seeding) return finish_seeding(work);
+  if (work.seeding) return finish_seeding(work, bench);
 
   const QueueKey from = work.visits.front().queue;
   const std::uint32_t leg = kit_->leg_of_window(from.window);
@@ -319,7 +318,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
   // The coordinator takes a count that falls for a node's restart.
   steps_ += steps - std::min(steps, work.audit_steps);
   if (work.counting) sum_outbox_.add(from.member, leg, work.counting->take());
-  dispatcher_.take_departures(departures, from, work.cut);
+  dispatcher_.take_departures(bench.departures, from, work.cut);
   for (auto& [home, bundle] : work.bundles) {
     if (home == self_)
       ledger_.take(std::move(bundle));

@@ -75,7 +75,7 @@ class Traversal {
   void finish_ledger_work(Work& work);
   bool may_release() const;
   bool is_stepping() const;
-  void finish_seeding(Work& work);
+  void finish_seeding(Work& work, const Workbench& bench);
   void put_seeding_back(Work& work);
   void note_fitness(const std::optional<Error>& error);
   std::map<std::uint32_t, std::uint32_t> oldest_legs() const;
@@ -100,8 +100,7 @@ class Traversal {
   SumOutbox sum_outbox_{kit_->job, std::bind_front(&Traversal::send_sums, this),
                         std::bind_front(&Traversal::send_ends, this)};
   Recounter recounter_{around_.keeper, sum_outbox_, kit_->job};
-  const std::shared_ptr<Workbenches> benches_ = std::make_shared<Workbenches>(kit_);
-  std::vector<std::unique_ptr<Bins>> idle_departures_;
+  std::vector<std::unique_ptr<Workbench>> idle_benches_;
   std::uint64_t steps_ = 0;
   std::uint64_t seeds_at_once_ = 16;  // of a user's physics
   std::uint32_t survey_ = 0;

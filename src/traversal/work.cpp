@@ -10,6 +10,7 @@ using ledger::ResultKind;
 
 Task::Effort Work::run() {
   const AtWork at_work(kit->id);
+  Effort effort{.visits = visits.size()};
   if (gathering) gathering->run(*kit->job);
   if (sorting) sorting->run();
   if (posting) {
@@ -17,31 +18,22 @@ Task::Effort Work::run() {
     released = sort_released(*kit, std::exchange(posting->released, {}));
   }
   if (sealing) sealing->run();
-  if (handles_results()) return {};
-  bench_ = benches->take();
-  const Effort effort = use_bench();
-  benches->give_back(std::move(bench_));
-  return effort;
-}
-
-Task::Effort Work::use_bench() {
-  Effort effort{.visits = visits.size()};
   if (seeding) effort.particles = seed();
-  if (const Result<> done = errand ? errand->run(*bench_->stepper, bricks) : Result<>(); !done)
+  if (const Result<> done = errand ? errand->run(*bench->stepper, bricks) : Result<>(); !done)
     error = done.error();
   if (visits.empty()) return effort;
 
   const std::uint32_t member = visits.front().queue.member;
   first_of_member_ = member * kit->job->seeding.count;
-  departures->clear();
-  bench_->results.clear();
+  bench->departures.clear();
+  bench->results.clear();
   std::vector<physics::Visit> planned;
   std::size_t bytes = 0;
   for (const Visit& visit : visits) bytes += visit.particles.bytes();
-  bench_->joined.clear();
-  bench_->joined.reserve(std::bit_ceil(bytes));
+  bench->joined.clear();
+  bench->joined.reserve(std::bit_ceil(bytes));
   for (const Visit& visit : visits) {
-    planned.push_back({visit.queue.window, visit.queue.brick, visit.particles.joined_after(bench_->joined),
+    planned.push_back({visit.queue.window, visit.queue.brick, visit.particles.joined_after(bench->joined),
                        visit.may_linger});
     audit_steps -= steps_of_audits(planned.back().particles);
     effort.particles += visit.particles.bytes() / kit->particle_bytes;
@@ -53,9 +45,9 @@ Task::Effort Work::use_bench() {
   if (advanced) {
     address_results();
     bundle_results();
-    departures->detach();
+    bench->departures.detach();
     for (Visit& visit : visits)
-      for (Bytes& buffer : visit.particles.spend()) departures->recycle(std::move(buffer));
+      for (Bytes& buffer : visit.particles.spend()) bench->departures.recycle(std::move(buffer));
   } else {
     error = advanced.error();
   }
@@ -66,13 +58,13 @@ Task::Effort Work::use_bench() {
 
 // Those that will cross a link are packed.
 void Work::bundle_results() {
-  for (const Bins::Bin& bin : bench_->results) {
+  for (const Bins::Bin& bin : bench->results) {
     if (bin.used == 0) continue;
     const Bundle bundle = Bundle::of(bin.key);
     ledger::BundleHead head = head_of(bin);
     std::optional<ByteView> packed;
     if (bundle.home != self && bin.used <= std::numeric_limits<decltype(head.unpacked_bytes)>::max())
-      packed = bench_->packer.pack(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind));
+      packed = bench->packer.pack(bin.contents(), ledger::item_bytes(*kit->job, bundle.kind));
     if (packed) head.unpacked_bytes = static_cast<std::uint16_t>(bin.used);
     const ByteView items = packed.value_or(bin.contents());
     auto copy = std::make_shared_for_overwrite<std::byte[]>(items.size());
@@ -90,14 +82,14 @@ void Work::address_results() {
            bundle.kind != ResultKind::returned;
   };
   std::size_t count = 0, bytes = 0;
-  for (const Bins::Bin& bin : bench_->results) {
+  for (const Bins::Bin& bin : bench->results) {
     if (!is_gathered(bin)) continue;
     ++count;
     bytes += ledger::addressed_bytes(bin.contents());
   }
   if (count <= few_letters) return;
   addressed.reserve(bytes);
-  for (Bins::Bin& bin : bench_->results) {
+  for (Bins::Bin& bin : bench->results) {
     if (!is_gathered(bin)) continue;
     const Bundle bundle = Bundle::of(bin.key);
     ledger::add_addressed(addressed, bundle.home, head_of(bin), bin.contents(),
@@ -118,9 +110,8 @@ std::uint64_t Work::seed() {
   Bytes& particles = seeding->particles;
   particles.resize(all.size() * kit->particle_bytes);
   const std::uint64_t before = physics::count_unseeded(particles, kit->particle_bytes);
-  const Result<> done = bench_->stepper->seed_some(all, seeding->rows, bricks, particles, seeding_turn);
+  const Result<> done = bench->stepper->seed_some(all, seeding->rows, bricks, particles, seeding_turn);
   if (!done) error = done.error();
-  worker_seeding_s = bench_->stepper->worker_seeding_s();
   seeds_left = physics::count_unseeded(particles, kit->particle_bytes);
   return before - seeds_left;
 }
@@ -131,7 +122,7 @@ Result<> Work::advance(std::span<const physics::Visit> planned) {
   std::ranges::copy_if(planned, std::back_inserter(made),
                        [](const physics::Visit& visit) { return !visit.particles.empty(); });
   const auto visited =
-      bench_->stepper->advance({visits.front().queue.member, made, visit_time_max}, bricks, *this);
+      bench->stepper->advance({visits.front().queue.member, made, visit_time_max}, bricks, *this);
   TW_TRY(visited);
   for (std::size_t i = 0, next = 0; i < visits.size(); ++i) {
     if (planned[i].particles.empty()) continue;
@@ -158,7 +149,7 @@ void Work::add(std::span<const sums::Entry> entries) { counting.value().add(entr
 [[gnu::always_inline]] inline std::byte* Work::add_result(Bundle bundle, Trajectory trajectory,
                                                           std::size_t rest_bytes) {
   const auto id = static_cast<ledger::ParticleId>(trajectory - first_of_member_);
-  std::byte* item = bench_->results.extend(bundle.key(), sizeof id + rest_bytes);
+  std::byte* item = bench->results.extend(bundle.key(), sizeof id + rest_bytes);
   std::memcpy(item, &id, sizeof id);
   return item + sizeof id;
 }
@@ -186,7 +177,7 @@ void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) {
   if (counting) particles = counting->depart(particles);
   audit_steps += steps_of_audits(particles);
-  departures->add_all(Departure{window, brick}.key(), particles, kit->particle_bytes);
+  bench->departures.add_all(Departure{window, brick}.key(), particles, kit->particle_bytes);
 }
 
 void Work::arrive(ByteView particles) {
@@ -214,7 +205,7 @@ void Work::arrive(ByteView particles) {
     std::memcpy(rest, &header.position, sizeof header.position);
     copy_small(particles.first(size).subspan(sizeof header), rest + sizeof header.position);
     if (returns || audited) continue;
-    departures->add(Departure{next_window, kit->bricks.containing(header.position)}.key(),
+    bench->departures.add(Departure{next_window, kit->bricks.containing(header.position)}.key(),
                           particles.first(size));
   }
 }

@@ -3,6 +3,7 @@
 
 #include "ledger/ledger.hpp"
 #include "ledger/outbox.hpp"
+#include "ledger/result_packing.hpp"
 #include "platform/clock.hpp"
 #include "traversal/bins.hpp"
 #include "traversal/counting.hpp"
@@ -11,7 +12,6 @@
 #include "traversal/queues.hpp"
 #include "traversal/released.hpp"
 #include "traversal/task.hpp"
-#include "traversal/workbench.hpp"
 
 namespace tidewright::traversal {
 
@@ -39,6 +39,16 @@ struct Bundle {
   }
 };
 
+// What a task works with. It is handed from task to task, so that stepping seldom takes the heap's lock.
+struct Workbench {
+  explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()), packer(*kit.job) {}
+
+  std::unique_ptr<physics::Stepper> stepper;
+  Bytes joined;  // the visits' particles
+  Bins departures, results;
+  ledger::ResultPacker packer;
+};
+
 class Work final : public Task, private physics::Outlet {
  public:
   struct Visit {
@@ -58,8 +68,7 @@ class Work final : public Task, private physics::Outlet {
   // What to do. The visits are all of one member and leg, and all or none stay home.
   std::shared_ptr<const Kit> kit;
   supply::Provider bricks;
-  std::shared_ptr<Workbenches> benches;  // unless it handles results
-  std::unique_ptr<Bins> departures;  // likewise
+  std::unique_ptr<Workbench> bench;
   std::optional<ledger::Ledger::Seeding> seeding;
   bool seeds_recount = false;
   physics::SeedingTurn seeding_turn;
@@ -78,7 +87,6 @@ class Work final : public Task, private physics::Outlet {
   // their piles are spent. Bytes are copied and freed here, so that the event loop only hands buffers on.
   std::optional<Error> error;
   std::uint64_t seeds_left = 0;
-  double worker_seeding_s = 0;
   std::vector<Released> released;                          // by the posting
   std::uint64_t audit_steps = 0;                           // among those of the visits
   Bytes addressed;                                         // results for the outbox
@@ -86,7 +94,6 @@ class Work final : public Task, private physics::Outlet {
   std::optional<Counting> counting;                        // if the job has grids
 
  private:
-  Effort use_bench();
   std::uint64_t seed();
   void bundle_results();
   ledger::BundleHead head_of(const Bins::Bin& results) const;
@@ -101,7 +108,6 @@ class Work final : public Task, private physics::Outlet {
   // Returns the place for the rest of the item.
   std::byte* add_result(Bundle bundle, Trajectory trajectory, std::size_t rest_bytes);
 
-  std::unique_ptr<Workbench> bench_;  // while it runs
   Trajectory first_of_member_ = 0;
 };
 
