@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <new>
+#include <string>
 
 #ifdef TIDEWRIGHT_JEMALLOC
 
@@ -21,6 +22,7 @@ const char* jemalloc_malloc_conf = "narenas:4,tcache_max:8192,oversize_threshold
 }
 
 namespace {
+constexpr unsigned arenas = 4;  // as above
 bool uses_jemalloc = false;
 }
 
@@ -39,6 +41,17 @@ void operator delete(void* block, std::size_t bytes) noexcept {
 
 void tidewright::use_jemalloc() { uses_jemalloc = true; }
 
+// jemalloc has one threshold for the blocks that it never keeps, and for free neighbours that it has joined.
+// Only an arena that a thread has used can be given another.
+void tidewright::keep_free_pages() {
+  for (unsigned arena = arenas; uses_jemalloc && arena-- > 0;) {
+    std::size_t never = SIZE_MAX;
+    jemalloc_mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
+    jemalloc_mallctl(("arena." + std::to_string(arena) + ".oversize_threshold").c_str(), nullptr, nullptr,
+                     &never, sizeof never);
+  }
+}
+
 void tidewright::trim_heaps() {
   if (uses_jemalloc) jemalloc_mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // 4096 means all
   ::malloc_trim(0);
@@ -47,6 +60,7 @@ void tidewright::trim_heaps() {
 #else  // a sanitizer has a heap of its own
 
 void tidewright::use_jemalloc() {}
+void tidewright::keep_free_pages() {}
 void tidewright::trim_heaps() {}
 
 #endif

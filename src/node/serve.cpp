@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
+#include "base/heap.hpp"
 #include "node/crash_notes.hpp"
 #include "node/seed_folder.hpp"
 #include "node/threads.hpp"
@@ -101,6 +102,7 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   // The event loop moves from thread to thread, and each heap grows to hold its peak. But many threads would
   // queue for a single one.
   mallopt(M_ARENA_MAX, settings.threads < 4 ? 1 : settings.threads);
+  keep_free_pages();
 
   std::shared_ptr<platform::Objects> objects;  // a read that hangs may outlive its node
   for (control::Reign lapsed;;) {

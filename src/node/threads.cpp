@@ -1,5 +1,6 @@
 #include "node/threads.hpp"
 
+#include "base/heap.hpp"
 #include "base/processor_time.hpp"
 #include "base/threads.hpp"
 
@@ -10,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr platform::Duration stand_by_period = 25ms;
 constexpr platform::Duration long_task = 200ms;
+constexpr platform::Duration idle_before_trimming = 3s;
 
 }  // namespace
 
@@ -207,7 +209,14 @@ void Threads::stand_by() {
   Lock lock(mutex_);
   while (!loop_.stopped()) {
     const auto is_awaited = [&] { return waiting_ > 0 && !baton_taken_ && idle_threads_ == 0; };
-    became_busy_.wait(lock, [&] { return busy_ || is_awaited(); });
+    const auto is_needed = [&] { return busy_ || is_awaited(); };
+    // The heap gives pages back only while it is used.
+    if (!became_busy_.wait_for(lock, idle_before_trimming, is_needed)) {
+      lock.unlock();
+      trim_heaps();
+      lock.lock();
+      became_busy_.wait(lock, is_needed);
+    }
     const std::uint64_t turns = turns_;
     const platform::Instant due = clock_.now() + stand_by_period;
     if (!became_busy_.wait_for(lock, stand_by_period, is_awaited)) {
