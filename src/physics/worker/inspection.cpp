@@ -49,6 +49,7 @@ bool Inspection::find_keys(std::span<const Records::Place> places, std::size_t p
   for (const auto [particle, step] : places) {
     if (particle >= particles || step < all[particle].next_record || step > steps) return false;
     Given& given = all[particle];
+    prefetch_after(given);
     given.next_record = step + 1;
     *keys++ = {given.trajectory, step, given.home,
                static_cast<std::uint8_t>(given.flags & ParticleHeader::journey)};

@@ -24,6 +24,7 @@ class Inspection {
     static_assert(offsetof(Given, next_record) + from == sizeof(job::ParticleHeader) &&
                   offsetof(Given, flags) + from == offsetof(job::ParticleHeader, flags));
     Given& given = given_[number];
+    prefetch_after(given);
     given.next_record = job::ParticleView(particle).step();
     std::memcpy(&given, particle + from, offsetof(Given, next_record));
   }
@@ -42,6 +43,9 @@ class Inspection {
     std::uint8_t flags;
     Step next_record;  // the least step at which it may still be recorded
   };
+
+  // They are used nearly in order, and each visit's wind pushes them out of the cache.
+  [[gnu::always_inline]] static void prefetch_after(const Given& given) { __builtin_prefetch(&given + 64, 1); }
 
   const Stage& stage_;
   const job::Job& job_;

@@ -230,7 +230,9 @@ class WorkerStepper final : public Stepper {
       for (LineUp::Queue rest = waiting; !rest.empty();) {
         const std::size_t place = number + rest.taken();
         const std::byte* const particle = rest.particle(rest.take());
-        copy_item(particle, size, &desk.particles[place * size]);
+        std::byte* const to = &desk.particles[place * size];
+        __builtin_prefetch(to + 2 * KiB, 1);
+        copy_item(particle, size, to);
         inspection_.note_given(place, particle);
       }
     });
