@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/arithmetic.hpp"
+#include "base/clones.hpp"
 
 namespace tidewright {
 namespace {
@@ -262,7 +263,7 @@ std::optional<ByteView> DeltaPacker::finish() {
   return ByteView(room_, divide_up(bits_, 32) * quad_bytes);
 }
 
-[[gnu::flatten]] void DeltaPacker::write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes,
+TW_FOR_EACH_PROCESSOR void DeltaPacker::write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes,
                                          Parts parts) {
   if (std::exchange(is_too_large_, true)) return;
   const std::size_t bits_max = bits_in(whole_.size() - whole_.size() / 8);
@@ -303,7 +304,7 @@ std::optional<ByteView> pack_deltas(ByteView items, std::size_t item_bytes, Byte
   return packer.finish();
 }
 
-[[gnu::flatten]] bool unpack_deltas(ByteView packed, std::span<std::byte> whole) {
+TW_FOR_EACH_PROCESSOR bool unpack_deltas(ByteView packed, std::span<std::byte> whole) {
   BitReader reader(packed);
   std::byte *to = whole.data(), *const end = to + whole.size();
   while (to != end) {

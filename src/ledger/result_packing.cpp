@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "base/clones.hpp"
+
 namespace tidewright::ledger {
 namespace {
-
-#ifdef __clang__  // which only lints and fuzzes, and cannot combine the two
-#define FOR_EACH_PROCESSOR
-#else  // newer processors have unsigned minima in vectors, and cheaper shifts
-#define FOR_EACH_PROCESSOR [[gnu::target_clones("arch=x86-64-v3", "default"), gnu::flatten]]
-#endif
 
 using Word = std::uint32_t;
 using Quad = Word __attribute__((vector_size(16)));
@@ -139,7 +135,7 @@ bool take_column(auto column, bool has_item_before, BitReader& reader) {
 }
 
 // Returns the end of the stream, or null once that has passed `limit`.
-FOR_EACH_PROCESSOR std::byte* put_blocks(ByteView items, std::size_t item_bytes, std::span<const Word> ids,
+TW_FOR_EACH_PROCESSOR std::byte* put_blocks(ByteView items, std::size_t item_bytes, std::span<const Word> ids,
                                          std::span<const std::size_t> breaks, BitWriter writer,
                                          const std::byte* limit) {
   using Words = Column<Word, const std::byte>;
@@ -170,7 +166,7 @@ FOR_EACH_PROCESSOR std::byte* put_blocks(ByteView items, std::size_t item_bytes,
   return writer.next() <= limit ? writer.next() + slack_bytes : nullptr;
 }
 
-FOR_EACH_PROCESSOR bool take_blocks(std::span<std::byte> items, std::size_t item_bytes, BitReader reader) {
+TW_FOR_EACH_PROCESSOR bool take_blocks(std::span<std::byte> items, std::size_t item_bytes, BitReader reader) {
   for (std::size_t first = 0, count = 0; first < items.size(); first += count * item_bytes) {
     if (!reader.has(count_bits)) return false;
     count = reader.take(count_bits) + 1;
@@ -199,6 +195,7 @@ void ResultPacker::list_shards(ByteView items, std::size_t item_bytes) {
   std::uint32_t* const places = places_.data();
   const std::byte* item = items.data();
   for (Word& listed_id : ids_) {
+    __builtin_prefetch(item + KiB);
     const auto id = load<ParticleId>(std::exchange(item, item + item_bytes));
     const std::uint32_t shard = std::min(by_shard_size.quotient(id), shards);
     if (places[shard] == 0) [[unlikely]] {
