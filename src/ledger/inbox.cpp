@@ -17,6 +17,8 @@ constexpr std::size_t bundle_overhead_bytes = 160;
 // The more records a shard takes at once, the fewer cache misses each costs. But a particle that has returned
 // is not stepped while it waits.
 constexpr platform::Duration patience = 32ms, patience_for_returned = 4ms;
+// Once they are sorted, records wait this much longer, or until a particle of their shard has ended a leg.
+constexpr platform::Duration patience_for_records = 96ms;
 
 // A bundle whose items lie elsewhere.
 struct Run {
@@ -184,7 +186,11 @@ void Sorting::run() {
     splitter.split({first, end},
                    [&](std::uint32_t shard, Bundle bundle) { sorted[shard].add(std::move(bundle)); });
   }
-  for (auto& [shard, its] : sorted) by_shard.emplace_back(shard, std::move(its)).second.due = mail.due;
+  const auto is_of_records = [](const Bundle& bundle) { return bundle.head.kind == ResultKind::odd_record; };
+  for (auto& [shard, its] : sorted) {
+    its.due = mail.due + (std::ranges::all_of(its.bundles, is_of_records) ? patience_for_records : 0ms);
+    by_shard.emplace_back(shard, std::move(its));
+  }
 }
 
 void Inbox::add(Bundle bundle, platform::Instant now) {

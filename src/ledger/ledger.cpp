@@ -18,7 +18,7 @@ constexpr std::size_t dropped_bytes_min = 48 * MiB;
 // A smaller letter is copied, since to keep it is to keep its whole frame.
 constexpr std::size_t kept_bytes_min = 4 * KiB;
 // A busy node with many threads asks for a task far more often than a shard becomes due.
-constexpr std::chrono::milliseconds between_vain_looks{1};
+constexpr std::chrono::milliseconds between_vain_looks{4};
 
 }  // namespace
 

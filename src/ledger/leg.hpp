@@ -77,7 +77,7 @@ class Leg {
   // record_every.
   std::optional<std::size_t> take_records(ParticleId first_id, ByteView items, std::vector<Step>& reached);
   // Results come in no order, so each would wait for memory unless it were announced this many earlier.
-  static constexpr std::size_t prefetched_items = 24;
+  static constexpr std::size_t prefetched_items = 64;
   [[gnu::always_inline]] void prefetch_arrival(std::size_t i) const {
     arrivals_->prefetch(i);
     if (releases_->last > begin_) __builtin_prefetch(&releases_->steps[i]);
