@@ -263,8 +263,8 @@ std::optional<ByteView> DeltaPacker::finish() {
   return ByteView(room_, divide_up(bits_, 32) * quad_bytes);
 }
 
-TW_FOR_EACH_PROCESSOR void DeltaPacker::write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes,
-                                         Parts parts) {
+TW_FOR_EACH_PROCESSOR void DeltaPacker::write(std::size_t plain_bytes, std::size_t items,
+                                              std::size_t item_bytes, Parts parts) {
   if (std::exchange(is_too_large_, true)) return;
   const std::size_t bits_max = bits_in(whole_.size() - whole_.size() / 8);
   const std::byte *from = from_, *const end = whole_.data() + whole_.size();

@@ -24,7 +24,7 @@ const char* jemalloc_malloc_conf = "narenas:4,tcache_max:8192,oversize_threshold
 namespace {
 constexpr unsigned arenas = 4;  // as above
 bool uses_jemalloc = false;
-}
+}  // namespace
 
 // The standard library's other forms call these, except those with an alignment, which keep to glibc.
 void* operator new(std::size_t bytes) {

@@ -136,8 +136,8 @@ bool take_column(auto column, bool has_item_before, BitReader& reader) {
 
 // Returns the end of the stream, or null once that has passed `limit`.
 TW_FOR_EACH_PROCESSOR std::byte* put_blocks(ByteView items, std::size_t item_bytes, std::span<const Word> ids,
-                                         std::span<const std::size_t> breaks, BitWriter writer,
-                                         const std::byte* limit) {
+                                            std::span<const std::size_t> breaks, BitWriter writer,
+                                            const std::byte* limit) {
   using Words = Column<Word, const std::byte>;
   for (std::size_t first = 0, count = 0; first < ids.size() && writer.next() <= limit; first += count) {
     while (!breaks.empty() && breaks.front() < (first + block_items_min) * item_bytes)

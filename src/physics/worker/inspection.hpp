@@ -45,7 +45,9 @@ class Inspection {
   };
 
   // They are used nearly in order, and each visit's wind pushes them out of the cache.
-  [[gnu::always_inline]] static void prefetch_after(const Given& given) { __builtin_prefetch(&given + 64, 1); }
+  [[gnu::always_inline]] static void prefetch_after(const Given& given) {
+    __builtin_prefetch(&given + 64, 1);
+  }
 
   const Stage& stage_;
   const job::Job& job_;

@@ -396,7 +396,18 @@ TEST_F(OneShard, ResultsWaitForCompanyOnABusyNodeButNotForLong) {
   EXPECT_FALSE(ledger->next_sorting(false));
   world.run_for(50ms);
   finish(ledger->next_sorting(false).value());
+  EXPECT_FALSE(ledger->next_posting(false));
+  world.run_for(100ms);
   EXPECT_TRUE(ledger->next_posting(false));
+}
+
+TEST_F(OneShard, RecordsWaitNoLongerThanTheEndOfALegDoes) {
+  begin();
+  threads_are_busy = true;
+  trace_first_leg(0);
+  world.run_for(50ms);
+  finish(ledger->next_sorting(false).value());
+  EXPECT_EQ(ledger->next_posting(false).value().parts.at(0).mail.bundles.size(), 2U);
 }
 
 TEST_F(OneShard, WhatWaitsIsCountedAndBounded) {
