@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -11,18 +12,31 @@
 
 namespace tidewright::dataset {
 
+// Runs `work` at once on another thread, which then waits a moment for more: to start one costs as much as a
+// request. If no thread can be had, the work is dropped and the future is not valid.
+std::future<void> on_helper(std::function<void()> work);
+
 // Calls work(0) to work(count - 1) in any order, on this thread and others, and returns when all are done.
-// A thread is started only for `each_min` pieces.
+// A thread is added only for `each_min` pieces.
 void in_parallel(std::size_t count, std::size_t threads_max, const auto& work, std::size_t each_min = 4) {
   std::atomic<std::size_t> next = 0;
   const auto take_turns = [&] {
     for (std::size_t piece = next++; piece < count; piece = next++) work(piece);
   };
-  std::vector<std::future<void>> others;  // which hand on a lack of memory
-  for (std::size_t t = 1; t < std::min(threads_max, count / each_min); ++t)
-    others.push_back(try_async(take_turns));
+  // They hand on a lack of memory, and must have ended before this frame does.
+  struct Others : std::vector<std::future<void>> {
+    ~Others() {
+      for (const std::future<void>& other : *this)
+        if (other.valid()) other.wait();
+    }
+  } others;
+  const std::size_t threads = std::min(threads_max, count / each_min);
+  if (threads > 1) others.resize(threads - 1);
+  for (std::future<void>& other : others)
+    if (next < count) other = on_helper(take_turns);
   take_turns();
-  for (std::future<void>& other : others) other.get();
+  for (std::future<void>& other : others)
+    if (other.valid()) other.get();
 }
 
 // The same for work that may fail. It gives the error of the first piece that did, and leaves out later ones.
