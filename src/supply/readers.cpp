@@ -109,6 +109,19 @@ bool Readers::share_reader(field::SlabKey a, field::SlabKey b) const {
          });
 }
 
+std::array<std::uint32_t, 2> Readers::strip_around(field::SlabKey slab) const {
+  const field::Slabs slabs(field_, slab);
+  const std::optional<std::uint64_t> strip = strip_of(slabs);
+  if (!strip) return {slab.slab, slab.slab};
+  const auto is_within = [&](std::uint32_t other) {
+    return strip_of(field::Slabs(field_, {slab.member, slab.snapshot, slab.variable, other})) == strip;
+  };
+  std::uint32_t first = slab.slab, end = slab.slab + 1;
+  while (first > 0 && is_within(first - 1)) --first;
+  while (end < slabs.count() && is_within(end)) ++end;
+  return {first, end};
+}
+
 // Members that are stored together may be of several pools, so those are read by any nodes.
 const job::Ownership& Readers::first_owners(std::uint32_t member, std::uint32_t together,
                                             const membership::View& view) const {

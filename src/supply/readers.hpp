@@ -39,6 +39,8 @@ class Readers {
                    const placement::NodeFilter& can_serve) const;
   // Whether both lie in one tile or strip, and so have the same reader in every view.
   bool share_reader(field::SlabKey a, field::SlabKey b) const;
+  // The first slab of its strip, and the one after the last. They are equal if it lies in none.
+  std::array<std::uint32_t, 2> strip_around(field::SlabKey slab) const;
 
  private:
   const job::Ownership& first_owners(std::uint32_t member, std::uint32_t together,

@@ -19,7 +19,7 @@ constexpr std::size_t mates_min = 256, bytes_for_each_mate = 16, batch_slabs_wan
                       all_slabs_max = 16'384;
 
 // Askers are seldom further apart than so many snapshots.
-constexpr std::int64_t demand_life = 4;
+constexpr std::int64_t demand_life = 4, askers_apart_max = 24;
 
 // Time is counted in ticks, so that our own pause is not held against the source. A read has hung when
 // nothing has come for any read of its job for a while, or for itself for much longer. A large one is given
@@ -44,6 +44,25 @@ bool SlabLoader::Queue::is_expected(field::SlabKey key) const {
   if (found == in_demand_at.end()) return false;
   const std::int64_t since = (std::int64_t{key.snapshot} - found->second) * (shelf->backward() ? -1 : 1);
   return since > 0 && since <= demand_life;
+}
+
+// A whole strip is one request, and a part of it is one for each level. So all of it is read if most of it is
+// in demand, and the rest would come in less time than a request takes to begin. A store that is short of
+// bandwidth never gives that much. Nor is it done beside a warm disk cache, which may lack the rest.
+std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key) const {
+  const auto [first, end] = readers.strip_around(key);
+  if (first == end || shelf->line.borrows()) return {};
+  const field::Slabs slabs(shelf->field(), key);
+  std::size_t needed = 0, spare = 0;
+  for (key.slab = first; key.slab < end; ++key.slab) {
+    const auto found = in_demand_at.find({key.member, key.variable, key.slab});
+    const bool is_needed = found != in_demand_at.end() &&
+                           std::abs(std::int64_t{key.snapshot} - found->second) <= askers_apart_max;
+    (is_needed ? needed : spare) += slabs.box(key.slab).points() * sizeof(float);
+  }
+  const StoreGauge gauge = shelf->line.gauge();
+  if (spare > needed || !gauge.is_far() || std::max(spare, needed / 4) > gauge.request_bytes() / 2) return {};
+  return {first, end};
 }
 
 SlabLoader::SlabLoader(platform::Platform platform, SlabCache& cache, unsigned threads, Listener listener)
@@ -180,10 +199,11 @@ void SlabLoader::add_neighbours(Read& read, Queue& queue, field::SlabKey first) 
   const field::Slabs slabs(queue.shelf->field(), first);
   const std::size_t other_bytes = read.bytes - slabs.bytes();
   field::SlabKey beside = first;  // was asked for
+  const std::array<std::uint32_t, 2> filled = queue.strip_to_fill(first);
   const auto add = [&](std::uint32_t slab, std::size_t bytes_max) {
     const field::SlabKey key{first.member, first.snapshot, first.variable, slab};
     const auto wanted = queue.wanted.find(key);
-    if (wanted == queue.wanted.end() && !(queue.is_expected(key) && queue.readers.share_reader(key, beside)))
+    if (wanted == queue.wanted.end() && (slab < filled[0] || slab >= filled[1]) && !(queue.is_expected(key) && queue.readers.share_reader(key, beside)))
       return false;
     const SlabId id = wanted != queue.wanted.end() ? wanted->second.id : queue.shelf->identity_of(key);
     return !being_read_.contains(id) && !cache_.contains(id) && read.keys.size() < batch_slabs_wanted &&

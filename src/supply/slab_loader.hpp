@@ -50,6 +50,7 @@ class SlabLoader {
 
     void erase(field::SlabKey key);
     bool is_expected(field::SlabKey key) const;
+    std::array<std::uint32_t, 2> strip_to_fill(field::SlabKey key) const;  // as Readers::strip_around
   };
   struct Read {
     std::shared_ptr<Shelf> shelf;
