@@ -38,9 +38,9 @@ def dated(message, hour):
 class Archive:
     """With an index, files differ in size, and their first message seems long. ECMWF's differ in order too."""
 
-    def __init__(self, folder, messages, index):
+    def __init__(self, folder, messages, index, hours=HOURS):
         self.folder, self.messages, self.index = folder, messages, index
-        for hour in range(HOURS):
+        for hour in range(hours):
             self.write(hour)
 
     def path(self, hour):
@@ -140,6 +140,10 @@ def test_what_they_hide_fails_the_job(archive, fault):
         return (name, level, hour + 3) if "late" in fault else (name, 505 if level == 500 else level, hour)
 
     archive.write(200, change, is_told=False, seed=seed)
+    if "late" in fault and not archive.index:  # then it reads a message of each variable
+        said = [tidewright("describe", archive.job(scan_all=each), expect=2).stderr for each in (False, True)]
+        assert said[0] == said[1] and "w200.grib2" in said[0]
+        return
     tidewright("describe", archive.job())
     for _ in range(2):  # the second time from notes
         done = tidewright("reference", archive.job(), expect=None)
@@ -150,8 +154,8 @@ def test_what_they_hide_fails_the_job(archive, fault):
 def test_a_file_that_has_another_variable_in_the_winds_place(tmp_path, messages, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     other = {("wz", level, 1): grib_message("wz", ISOBARIC, 100 * level, 0, RAMP * 1e-4) for level in LEVELS}
-    archive = Archive(tmp_path, messages | other, None)
-    archive.write(70, lambda name, level, hour: (name.replace("u", "wz"), level, hour))
+    archive = Archive(tmp_path, messages | other, "wgrib2")
+    archive.write(70, lambda name, level, hour: (name.replace("u", "wz"), level, hour), is_told=False)
     assert "scan_all = true" in tidewright("reference", archive.job(), expect=1).stderr
 
 
@@ -167,6 +171,27 @@ def test_no_presumption_outlives_the_file_that_it_rested_on(tmp_path, messages, 
     tidewright("describe", archive.job())
     for hour in firsts:
         archive.write(hour)
+    assert Reference(archive.job()).digest == Reference(archive.job(scan_all=True)).digest
+
+
+@pytest.mark.parametrize(
+    "kinds",
+    [[["t", "u", "v"]], [["tt", "uv"]], [["tv", "ut"], ["uv"]], [["tt", "uv"], ["uv"], ["tu", "vt"]]],
+    ids=["one each", "some have no wind", "the same last one", "mixed"],
+)
+def test_files_of_one_size_hold_different_parameters(tmp_path, messages, monkeypatch, kinds):
+    """With simple packing, as many messages of any parameter have the same size. Hours take turns with `kinds`."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    heat = {
+        level: grib_message("u", ISOBARIC, 100 * level, 0, level + RAMP, parameterCategory=0, parameterNumber=0)
+        for level in LEVELS
+    }
+    for hour in range(HOURS):
+        for names in kinds[hour % len(kinds)]:
+            fields = [heat[at] if name == "t" else messages[name, at, hour % 3] for name in names for at in LEVELS]
+            (tmp_path / f"{names}{hour}.grib2").write_bytes(b"".join(dated(field, hour) for field in fields))
+    assert len({path.stat().st_size for path in tmp_path.glob("*.grib2")}) == 1
+    archive = Archive(tmp_path, messages, None, hours=0)
     assert Reference(archive.job()).digest == Reference(archive.job(scan_all=True)).digest
 
 

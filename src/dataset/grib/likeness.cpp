@@ -15,7 +15,7 @@ namespace {
 
 // A smaller job is scanned whole in seconds, and so is refused at once if any message is wrong.
 constexpr std::size_t files_min = 256, messages_min = 50'000;
-constexpr std::size_t rolls_bytes_max = 2 * MiB, models_bytes_max = 64 * MiB, models_of_a_kind_max = 4;
+constexpr std::size_t rolls_bytes_max = 2 * MiB, models_bytes_max = 64 * MiB, models_of_a_kind_max = 8;
 constexpr std::size_t fields_per_witness_min = 4;
 
 std::uint64_t hash_of(std::uint64_t seed, std::string_view text) {
@@ -101,13 +101,14 @@ Result<> Roll::check_against(const field::File& file) const {
 struct Likeness::Model {
   struct Entry : Labelled {
     std::uint64_t offset = 0, essence = 0;
-    std::optional<std::size_t> group;  // of the wanted fields that share an occasion
+    std::optional<std::size_t> group;  // of the fields for which one message stands
     bool is_flat = false;              // wanted, and of a single level
     std::size_t line = 0;              // of the index, if there is one
   };
 
   std::vector<Entry> entries;  // in the order of the file. None, if it is no use
   std::size_t groups = 0;
+  bool has_wanted_fields = false;
   std::optional<Index> index;
 
   // False unless the index lists just the file's fields.
@@ -171,7 +172,7 @@ class Likeness::Presumption {
     });
   }
 
-  // Fields that are not wanted keep the model's times and members.
+  // Fields of no group keep the model's times and members.
   Result<> give(const TakeLabelled& take) const {
     for (std::size_t e = 0; e < model_.entries.size(); ++e) {
       const Model::Entry& entry = model_.entries[e];
@@ -272,10 +273,12 @@ Result<> Likeness::label_all(platform::Objects& objects, const platform::Object&
         std::mem_fn(&Model::memory_bytes));
     if (is_own) return model.map([](const auto&) {});
     if (!model || !has_worthy_file_) break;
-    if (Presumption presumption(**model, index); presumption.holds_for(objects, file)) {
-      has_presumed_ = true;
-      return presumption.give(take);
-    }
+    Presumption presumption(**model, index);
+    if (!presumption.holds_for(objects, file)) continue;
+    // No node opens a file that has nothing of the job's, so none would find out if it had.
+    if (!(*model)->has_wanted_fields) break;
+    has_presumed_ = true;
+    return presumption.give(take);
   }
   return scan_only();
 }
@@ -285,7 +288,7 @@ Result<std::shared_ptr<const Likeness::Model>> Likeness::scan_model(platform::Ob
                                                                     std::optional<Index> index,
                                                                     const TakeLabelled& take) {
   const auto model = std::make_shared<Model>(Model{.index = std::move(index)});
-  std::map<std::pair<Occasion, std::string>, std::size_t> groups;
+  std::map<std::tuple<Occasion, std::string, std::string>, std::size_t> groups;
   std::map<std::string, std::set<double>> levels;  // by name
   std::set<std::tuple<std::string, std::uint64_t, std::uint64_t>> grids;
   const auto add = [&](Field field, const Label& label) {
@@ -294,18 +297,20 @@ Result<std::shared_ptr<const Likeness::Model>> Likeness::scan_model(platform::Ob
                        essence_of(field, label)};
     if (grids.emplace(label.name, field.grid_hash, label.coefficients_hash).second)
       entry.field.header = field.header;
-    if (is_wanted(label)) {
-      entry.group =
-          groups.try_emplace({occasion_of(field, label), label.statistic.key}, groups.size()).first->second;
-      levels[label.name].insert(label.level);
+    // A size says nothing of the parameters, so without an index each has a witness, wanted or not.
+    if (is_wanted(label) || !model->index) {
+      const std::tuple group{occasion_of(field, label), label.statistic.key, model->index ? "" : label.name};
+      entry.group = groups.try_emplace(group, groups.size()).first->second;
     }
+    if (is_wanted(label)) levels[label.name].insert(label.level);
     model->entries.push_back(std::move(entry));
     return take(std::move(field), label);
   };
   TW_TRY(grib::label_all(objects, file, add, [&] { return offsets_in(model->index); }));
   model->groups = groups.size();
+  model->has_wanted_fields = !levels.empty();
   for (Model::Entry& entry : model->entries)
-    entry.is_flat = entry.group && !variables_.empty() && levels.at(entry.label.name).size() == 1;
+    entry.is_flat = is_wanted(entry.label) && !variables_.empty() && levels.at(entry.label.name).size() == 1;
   const bool is_worthy = is_worth_it(model->entries.size());
   if (is_worthy) has_worthy_file_ = true;
   has_scanned_ = true;

@@ -1,10 +1,10 @@
 // Spares `submit` most of the messages of a large archive. One file of each kind is scanned, and is the model
 // for those whose index differs from its own only as their times and members do; or if they have no index,
-// for those of its size. Of such a file, only the last message and one for each time and member are read. The
-// rest is presumed.
+// for those of its size. Of such a file, only the last message and one for each time and member are read;
+// without an index, one for each parameter of those. The rest is presumed.
 //
 // No result rests on a presumption. The job keeps a Roll of each file, and whoever opens the file to read its
-// values scans all of it, and holds it to that.
+// values scans all of it, and holds it to that. A file that has none of the job's variables is never presumed.
 #pragma once
 
 #include "dataset/cf/request.hpp"
