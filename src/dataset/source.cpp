@@ -12,7 +12,7 @@ using field::BrickKey, field::Flow, field::Part, field::SharedSlab, field::SlabK
 
 namespace {
 
-constexpr std::size_t threads_max = 8;
+constexpr std::size_t threads_max = 8, remote_threads_max = 16;
 
 bool is_remote(const field::Files& files) {
   return !files.files.empty() && platform::is_url(files.files.front().object.path);
@@ -23,7 +23,7 @@ bool is_remote(const field::Files& files) {
 Source::Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::size_t threads)
     : bricks_(bricks),
       bytes_max_(slab_bytes_max),
-      threads_(is_remote(bricks.field().files) ? threads_max : std::min(threads, threads_max)),
+      threads_(is_remote(bricks.field().files) ? remote_threads_max : std::min(threads, threads_max)),
       objects_(platform::make_paced_objects()),
       dataset_({std::shared_ptr<void>(), &bricks.field()}, piece_scratch_bytes_max) {}
 

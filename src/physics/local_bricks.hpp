@@ -24,6 +24,8 @@ class LocalBricks final : public field::BrickProvider {
   // From now on, a thread that would wait for a brick makes that of a later one of these snapshots instead.
   // They must all fit. Call it before any other thread has this.
   void read_ahead_through(std::vector<std::uint32_t> snapshots) { ahead_ = std::move(snapshots); }
+  // From now on, a brick of either snapshot is made side by side with the other's. Likewise.
+  void read_together(std::array<std::uint32_t, 2> snapshots) { pair_ = snapshots; }
 
  private:
   struct Loading {
@@ -49,6 +51,7 @@ class LocalBricks final : public field::BrickProvider {
   dataset::Source source_;
   const std::size_t bricks_max_, threads_;
   std::vector<std::uint32_t> ahead_;
+  std::optional<std::array<std::uint32_t, 2>> pair_;
   std::mutex mutex_;         // for all that follows
   std::list<Entry> by_use_;  // the latest first
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;

@@ -4,6 +4,7 @@
 
 #include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
+#include "dataset/witness.hpp"
 #include "dataset/paths.hpp"
 
 namespace tidewright::dataset {
@@ -47,7 +48,10 @@ Result<> SheetFiles::open(bool with_mesh) {
   }
   paths.push_back(wind_.path);
   for (const std::string& path : paths) {
-    Buffered buffered(objects_);
+    std::optional<Witness> witness;  // which saves a request
+    if (path == wind_.path && request_.format == field::Format::netcdf)
+      witness.emplace(objects_, path, Buffered::usual_block_bytes);
+    Buffered buffered(witness ? *witness : objects_);
     const field::Format format = path == wind_.path ? request_.format : format_of(buffered, path);
     const Result<field::File> file = find_file(buffered, format, path);
     TW_TRY(file);

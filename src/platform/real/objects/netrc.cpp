@@ -8,6 +8,7 @@
 #include <chrono>
 #include <fstream>
 #include <iomanip>
+#include <mutex>
 
 namespace tidewright::platform {
 namespace {
@@ -80,7 +81,11 @@ std::optional<Login> login_for(const std::string& host, bool may_be_default) {
     std::chrono::steady_clock::time_point until;
     std::optional<Login> login;
   };
-  thread_local Answer last;
+  // A thousand threads may ask in turn, so they share it. One that finds it in use reads for itself.
+  static auto& mutex = *new std::mutex;
+  static auto& last = *new Answer;
+  const std::unique_lock lock(mutex, std::try_to_lock);
+  if (!lock) return read_login(host, may_be_default);
   if (const auto now = std::chrono::steady_clock::now();
       now >= last.until || last.question.first != host || last.question.second != may_be_default)
     last = {{host, may_be_default}, now + std::chrono::milliseconds(100), read_login(host, may_be_default)};
