@@ -26,17 +26,15 @@ Pages::Spares::~Spares() {
   for (Mapping& mapping : all) mapping.reset();
 }
 
-// If none has the right size, it frees as much as the new mapping would take beyond both bounds.
+// If none has the right size, it frees as much as the new mapping would take beyond the allowance.
 Pages::Mapping Pages::take_spare(std::size_t bytes, std::size_t bytes_max) {
   const std::lock_guard lock(spares_->mutex);
   auto& spares = spares_->by_bytes;
-  const auto spare = spares.lower_bound(bytes);
-  const bool fits = spare != spares.end() && spare->first <= bytes_max;
-  std::size_t& used_most = spares_->used_bytes_most;
-  used_most = std::max(used_most, spares_->used_bytes += fits ? spare->first : bytes);
-  if (fits) return std::move(spares.extract(spare).mapped());
-  std::size_t& mapped = spares_->mapped_bytes += bytes;
-  for (; mapped > used_most && mapped + heap_->bytes_in_use > allowed_bytes_ && !spares.empty();
+  if (const auto spare = spares.lower_bound(bytes); spare != spares.end() && spare->first <= bytes_max)
+    return std::move(spares.extract(spare).mapped());
+  std::size_t& mapped = spares_->mapped_bytes;
+  const std::size_t before = std::exchange(mapped, mapped + bytes);
+  for (; mapped > before && mapped + heap_->bytes_in_use > allowed_bytes_ && !spares.empty();
        spares.erase(spares.begin()))
     mapped -= spares.begin()->first;
   return {nullptr, Unmap{bytes}};
@@ -46,7 +44,6 @@ void Pages::trim() {
   Spares freed;  // once the lock is let go
   const std::lock_guard lock(spares_->mutex);
   auto& spares = spares_->by_bytes;
-  spares_->used_bytes_most = spares_->used_bytes;
   while (spares_->mapped_bytes + heap_->bytes_in_use > allowed_bytes_ && !spares.empty()) {
     spares_->mapped_bytes -= spares.begin()->first;
     freed.by_bytes.insert(spares.extract(spares.begin()));
@@ -91,7 +88,6 @@ std::shared_ptr<float> Pages::allocate(std::size_t floats, std::size_t excess_fl
             Mapping returned(values, Unmap{bytes});
             if (const auto spares = kept.lock()) {
               const std::lock_guard lock(spares->mutex);
-              spares->used_bytes -= bytes;
               spares->by_bytes.emplace(bytes, std::move(returned));
             }
           }};

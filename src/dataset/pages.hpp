@@ -32,7 +32,6 @@ class Pages {
     std::mutex mutex;
     std::multimap<std::size_t, Mapping> by_bytes;
     std::size_t mapped_bytes = 0;        // spare or in use
-    std::size_t used_bytes = 0, used_bytes_most = 0;
     Mapping reserve{nullptr, Unmap{0}};  // not yet touched
   };
   // Lasts as long as any small block.

@@ -16,7 +16,7 @@ namespace {
 constexpr double turn = 360;
 constexpr double cell_slack = 0.01;  // coordinates are often floats, or rounded to a few digits
 
-bool in_degrees(const Coordinate& coordinate) { return starts_with_word(coordinate.units, "deg"); }
+bool in_degrees(const Coordinate& coordinate) { return boost::istarts_with(coordinate.units, "deg"); }
 
 // Carries longitudes on across a jump such as 179, -180, and drops columns that repeat the first ones.
 // They are dropped from the end, so the others keep their indices in the file.
