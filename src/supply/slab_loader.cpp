@@ -48,8 +48,9 @@ bool SlabLoader::Queue::is_expected(field::SlabKey key) const {
 
 // A whole strip is one request, and a part of it is one for each level. So all of it is read if most of it is
 // in demand, and the rest would come in less time than a request takes to begin. A store that is short of
-// bandwidth never gives that much. Nor is it done beside a warm disk cache, which may lack the rest.
-std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key) const {
+// bandwidth never gives that much. Nor is it done beside a warm disk cache, which may lack the rest; nor twice,
+// since what was evicted unused would be so again.
+std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key) {
   const auto [first, end] = readers.strip_around(key);
   if (first == end || shelf->line.borrows()) return {};
   const field::Slabs slabs(shelf->field(), key);
@@ -62,6 +63,10 @@ std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key
   }
   const StoreGauge gauge = shelf->line.gauge();
   if (spare > needed || !gauge.is_far() || std::max(spare, needed / 4) > gauge.request_bytes() / 2) return {};
+  const std::int64_t at = std::int64_t{key.snapshot} * (shelf->backward() ? -1 : 1);
+  const auto [furthest, is_new] = filled_to.try_emplace({key.member, key.variable, first}, at);
+  if (!is_new && furthest->second >= at) return {};
+  furthest->second = at;
   return {first, end};
 }
 

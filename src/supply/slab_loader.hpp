@@ -47,10 +47,12 @@ class SlabLoader {
     ReadWindow window;
     // By member, variable and slab: the furthest snapshot at which a good part of it was asked for.
     boost::unordered_flat_map<std::array<std::uint32_t, 3>, std::uint32_t> in_demand_at;
+    // By a strip's first slab, likewise: the furthest at which it was read whole. Negative in a backward run.
+    boost::unordered_flat_map<std::array<std::uint32_t, 3>, std::int64_t> filled_to;
 
     void erase(field::SlabKey key);
     bool is_expected(field::SlabKey key) const;
-    std::array<std::uint32_t, 2> strip_to_fill(field::SlabKey key) const;  // as Readers::strip_around
+    std::array<std::uint32_t, 2> strip_to_fill(field::SlabKey key);  // as Readers::strip_around
   };
   struct Read {
     std::shared_ptr<Shelf> shelf;
