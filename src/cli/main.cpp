@@ -16,8 +16,7 @@
 namespace {
 
 void choose_heap(int argc, char** argv, char**) {
-  const std::string_view command = argc > 1 ? argv[1] : "";
-  if (command == "node" || command == "submit") tidewright::use_jemalloc();
+  if (argc > 1 && std::string_view(argv[1]) == "node") tidewright::use_jemalloc();
 }
 // Before any library's constructors, so that every block is freed where it came from.
 [[gnu::used, gnu::section(".preinit_array")]] void (*const at_start)(int, char**, char**) = choose_heap;
