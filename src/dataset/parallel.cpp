@@ -57,7 +57,8 @@ std::future<void> on_helper(std::function<void()> work) {
     all.idle.pop_back();
     return outcome;
   }
-  std::jthread thread = try_thread([&all, first = std::move(task)]() mutable { serve(all, std::move(first)); });
+  std::jthread thread =
+      try_thread([&all, first = std::move(task)]() mutable { serve(all, std::move(first)); });
   if (!thread.joinable()) return {};
   thread.detach();
   return outcome;

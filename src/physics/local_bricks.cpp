@@ -115,9 +115,11 @@ Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
         load(other);
     }
   }
-  if (!loading.is_done && key.brick < bricks_.count() && pair_ && std::ranges::count(*pair_, key.snapshot) == 1) {
+  if (!loading.is_done && key.brick < bricks_.count() && pair_ &&
+      std::ranges::count(*pair_, key.snapshot) == 1) {
     const std::array both{entry, entry_for({key.member, (*pair_)[key.snapshot == (*pair_)[0]], key.brick})};
-    dataset::in_parallel(both.size(), both.size(), [&](std::size_t i) { load(both[i]); }, 1);
+    dataset::in_parallel(
+        both.size(), both.size(), [&](std::size_t i) { load(both[i]); }, 1);
   }
   load(entry);
   TW_TRY(loading.outcome);

@@ -159,7 +159,8 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
       std::ranges::any_of(submission.job.field.files.layouts,
                           [](const field::Layout& layout) { return layout.scratch_bytes > MiB; });
   LocalBricks source(bricks, (has_large_pieces ? 256 : 16) * MiB, has_large_pieces ? 8 : 1);
-  if (const auto& files = submission.job.field.files.files; !files.empty() && platform::is_url(files[0].object.path))
+  if (const auto& files = submission.job.field.files.files;
+      !files.empty() && platform::is_url(files[0].object.path))
     source.read_together(job::Windows(submission.job).snapshots(0));
   const auto blame = [&](const Error& error) { return blamed_on(physics, error); };
   const Result<Findings> findings = probe_first(submission, confinement, bricks, source).map_error(blame);

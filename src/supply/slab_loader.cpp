@@ -48,8 +48,8 @@ bool SlabLoader::Queue::is_expected(field::SlabKey key) const {
 
 // A whole strip is one request, and a part of it is one for each level. So all of it is read if most of it is
 // in demand, and the rest would come in less time than a request takes to begin. A store that is short of
-// bandwidth never gives that much. Nor is it done beside a warm disk cache, which may lack the rest; nor twice,
-// since what was evicted unused would be so again.
+// bandwidth never gives that much. Nor is it done beside a warm disk cache, which may lack the rest; nor
+// twice, since what was evicted unused would be so again.
 std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key) {
   const auto [first, end] = readers.strip_around(key);
   if (first == end || shelf->line.borrows()) return {};
@@ -208,7 +208,8 @@ void SlabLoader::add_neighbours(Read& read, Queue& queue, field::SlabKey first) 
   const auto add = [&](std::uint32_t slab, std::size_t bytes_max) {
     const field::SlabKey key{first.member, first.snapshot, first.variable, slab};
     const auto wanted = queue.wanted.find(key);
-    if (wanted == queue.wanted.end() && (slab < filled[0] || slab >= filled[1]) && !(queue.is_expected(key) && queue.readers.share_reader(key, beside)))
+    if (wanted == queue.wanted.end() && (slab < filled[0] || slab >= filled[1]) &&
+        !(queue.is_expected(key) && queue.readers.share_reader(key, beside)))
       return false;
     const SlabId id = wanted != queue.wanted.end() ? wanted->second.id : queue.shelf->identity_of(key);
     return !being_read_.contains(id) && !cache_.contains(id) && read.keys.size() < batch_slabs_wanted &&

@@ -4,7 +4,8 @@
 // without an index, one for each parameter of those. The rest is presumed.
 //
 // No result rests on a presumption. The job keeps a Roll of each file, and whoever opens the file to read its
-// values scans all of it, and holds it to that. A file that has none of the job's variables is never presumed.
+// values scans all of it, and holds it to that. A file that has none of the job's variables is never
+// presumed.
 #pragma once
 
 #include "dataset/cf/request.hpp"

@@ -4,8 +4,8 @@
 
 #include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
-#include "dataset/witness.hpp"
 #include "dataset/paths.hpp"
+#include "dataset/witness.hpp"
 
 namespace tidewright::dataset {
 

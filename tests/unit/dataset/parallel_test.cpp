@@ -10,7 +10,8 @@ namespace {
 TEST(Parallel, PiecesWithinPiecesAllRunAtOnce) {
   std::latch all(16);
   const auto inner = [&](std::size_t) { all.arrive_and_wait(); };
-  in_parallel(4, 4, [&](std::size_t) { in_parallel(4, 4, inner, 1); }, 1);
+  in_parallel(
+      4, 4, [&](std::size_t) { in_parallel(4, 4, inner, 1); }, 1);
   EXPECT_TRUE(all.try_wait());
 }
 
@@ -33,7 +34,8 @@ TEST(Parallel, ALackOfMemoryIsHandedOnOnceEveryPieceHasEnded) {
 TEST(Parallel, AForksChildDoesNotWaitForItsParentsThreads) {
   const auto meet = [] {
     std::latch both(2);
-    in_parallel(2, 2, [&](std::size_t) { both.arrive_and_wait(); }, 1);
+    in_parallel(
+        2, 2, [&](std::size_t) { both.arrive_and_wait(); }, 1);
   };
   meet();
   std::this_thread::sleep_for(std::chrono::milliseconds(20));  // until its helper is idle
