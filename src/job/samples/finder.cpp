@@ -3,24 +3,34 @@
 #include <mutex>
 #include <numeric>
 
+#include "base/vectors.hpp"
 #include "field/maths.hpp"
 
 namespace tidewright::job {
 namespace {
 
 namespace maths = field::maths;
+using field::LaneMask, field::Lanes;
 
 constexpr double box_degrees_min = 0.02, box_degrees_max = 30;
 constexpr float margin = 1e-4F;  // in degrees, for rounding
 
-// Of half an angle of up to 180 degrees, to 1e-9. It is several times as fast as the library.
-double half_sine(double degrees) {
-  const double x = degrees * (maths::degree / 2), s = x * x;
-  return x * (1 + s * (-1.0 / 6 +
-                       s * (1.0 / 120 +
-                            s * (-1.0 / 5040 + s * (1.0 / 362'880 +
-                                                    s * (-1.0 / 39'916'800 + s * (1.0 / 6'227'020'800)))))));
-}
+// Where a batch's lanes are, but for their columns, whose number depends on the band.
+struct alignas(64) Boxes {
+  Lanes<double> turns;  // of the globe, from 0 to 1
+  Lanes<std::int32_t> bands, windows;
+};
+
+// Particles, each with a circle that may hold it. So many fail that they are tried without branches.
+struct alignas(64) Pairs {
+  Lanes<double> east{}, north{}, sine{}, cosine{};  // the first two from the centre
+  Lanes<float> across{}, up{};
+  Lanes<SampleFinder::Hit> hits;
+  int count = 0;
+};
+
+#define TW_VECTOR_LOOPS "job/samples/finder_loops.hpp"
+#include "base/vectors/for_each_set.hpp"
 
 }  // namespace
 
@@ -77,35 +87,61 @@ SampleFinder::SampleFinder(const Job& job, Samples samples)
   }
   const auto for_each_listing = [&](const auto& take) {
     for (std::uint32_t row = 0; row < circles_.size(); ++row)
-      if (!samples_.rows[row].is_dropped) for_each_box(circles_[row], [&](Box box) { take(row, box); });
+      if (!samples_.rows[row].is_dropped) for_each_box(circles_[row], [&](Box box) { take(row, mark_of(box)); });
   };
   words_.resize(std::bit_ceil(4 * circles_.size() + 4096));
-  for_each_listing([&](std::uint32_t, Box box) { words_[word_of(box)].columns |= 1U << box.column % 32; });
+  for_each_listing([&](std::uint32_t, std::uint64_t mark) { words_[mark / 32].columns |= 1U << mark % 32; });
   std::uint32_t marked = 0;
   for (Word& word : words_) word.marked_before = std::exchange(marked, marked + std::popcount(word.columns));
   firsts_.resize(marked + 1);
-  for_each_listing([&](std::uint32_t, Box box) { ++firsts_[rank_of(box)]; });
+  for_each_listing([&](std::uint32_t, std::uint64_t mark) { ++firsts_[rank_of(mark)]; });
   std::partial_sum(firsts_.begin(), firsts_.end(), firsts_.begin());
   listed_.resize(firsts_.back());
-  for_each_listing([&](std::uint32_t row, Box box) { listed_[--firsts_[rank_of(box)]] = row; });
+  for_each_listing([&](std::uint32_t row, std::uint64_t mark) { listed_[--firsts_[rank_of(mark)]] = row; });
 }
 
-void SampleFinder::find(double lon, double lat, Step step, std::vector<std::uint32_t>& rows) const {
-  const std::uint32_t rank = rank_of(box_of(lon, lat, step));
-  for (std::uint32_t nth = firsts_[rank]; nth < firsts_[rank + 1]; ++nth) {
-    const std::uint32_t row = listed_[nth];
-    const Circle& circle = circles_[row];
-    const double north = lat - circle.lat, further = std::clamp(lon, -1000.0, 1000.0) - circle.lon;
-    const double east = further - 360.0 * (static_cast<std::int32_t>(further * (1.0 / 360) + 8.5) - 8);
-    if ((step < circle.steps[0]) | (step > circle.steps[1]) | (std::abs(north) > circle.up) |
-        (std::abs(east) > circle.across))
-      continue;
-    if (nth > firsts_[rank] && listed_[nth - 1] == row) continue;  // two of its boxes have one hash
-    // The haversine formula.
-    const double up = half_sine(north), across = half_sine(east);
-    const double cosine = circle.cosine * (1 - 2 * up * up) - circle.sine * 2 * up * std::sqrt(1 - up * up);
-    if (4 * (up * up + circle.cosine * cosine * across * across) <= chord_squared_) rows.push_back(row);
+LaneMask SampleFinder::near(InstructionSet set, LaneMask lanes, const Particles& particles, Marks& marks) const {
+  Boxes boxes;
+  TW_IN_VECTORS(set, find_boxes(particles, std::bit_width(lanes), bands_per_degree_, samples_.window, boxes));
+  LaneMask found = 0;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    const std::uint32_t band = boxes.bands[lane], window = boxes.windows[lane],
+                        column = static_cast<std::int32_t>(boxes.turns[lane] * columns_[band]);
+    const std::uint64_t mark = mark_of({column, band, window});
+    found |= lanes & -lanes & -LaneMask{words_[mark / 32].columns >> mark % 32 & 1};
+    marks[lane] = mark;
   }
+  return found;
+}
+
+void SampleFinder::find(InstructionSet set, LaneMask lanes, const Particles& particles, const Marks& marks,
+                        std::vector<Hit>& hits) const {
+  Pairs pairs;
+  const auto try_pairs = [&] {
+    for (LaneMask rest = TW_IN_VECTORS(set, in_their_circles(pairs, chord_squared_)); rest != 0; rest &= rest - 1)
+      hits.push_back(pairs.hits[std::countr_zero(rest)]);
+    pairs.count = 0;
+  };
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    const std::uint32_t rank = rank_of(marks[lane]), end = firsts_[rank + 1];
+    const double lon = std::clamp(particles.lons[lane], -1000.0, 1000.0), lat = particles.lats[lane];
+    const Step step = particles.steps[lane];
+    for (std::uint32_t nth = firsts_[rank], last = ~0U; nth < end; last = listed_[nth++]) {
+      const std::uint32_t row = listed_[nth];
+      const Circle& circle = circles_[row];
+      const int n = pairs.count;
+      pairs.hits[n] = {lane, row};
+      pairs.east[n] = lon - circle.lon, pairs.north[n] = lat - circle.lat;
+      pairs.sine[n] = circle.sine, pairs.cosine[n] = circle.cosine;
+      pairs.across[n] = circle.across, pairs.up[n] = circle.up;
+      // A row comes twice if two of its boxes have one hash.
+      pairs.count += (step >= circle.steps[0]) & (step <= circle.steps[1]) & (row != last);
+      if (pairs.count == field::lanes_max) try_pairs();
+    }
+  }
+  try_pairs();
 }
 
 }  // namespace tidewright::job

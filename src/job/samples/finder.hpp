@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "field/kernels/kernels.hpp"
 #include "job/samples/samples.hpp"
 
 namespace tidewright::job {
@@ -20,13 +21,24 @@ class SampleFinder {
   // Of the highest station's layer, in metres above the ground. It is infinite if there is a column.
   double top() const { return top_; }
 
-  // Whether find() may give any. The position is finite, and `step` is 1 or more.
-  [[gnu::always_inline]] bool may_find(double lon, double lat, Step step) const {
-    const Box box = box_of(lon, lat, step);
-    return (words_[word_of(box)].columns >> box.column % 32 & 1) != 0;
-  }
-  // Appends their rows, if it may.
-  void find(double lon, double lat, Step step, std::vector<std::uint32_t>& rows) const;
+  // Of the lanes that are asked about, the positions are finite, and the steps 1 or more.
+  struct Particles {
+    const field::Lanes<double>&lons, &lats;
+    const field::Lanes<Step>& steps;
+  };
+  // A particle within a row's circle.
+  struct Hit {
+    int lane;
+    std::uint32_t row;
+  };
+  // Each lane's box, as the place of its bit in the table.
+  using Marks = field::Lanes<std::uint64_t>;
+
+  // The lanes for which find() may give any.
+  field::LaneMask near(InstructionSet set, field::LaneMask lanes, const Particles& particles, Marks& marks) const;
+  // Appends the hits of some of those lanes, in their order.
+  void find(InstructionSet set, field::LaneMask lanes, const Particles& particles, const Marks& marks,
+            std::vector<Hit>& hits) const;
 
  private:
   struct Box {
@@ -46,22 +58,15 @@ class SampleFinder {
   [[gnu::always_inline]] std::uint32_t band_of(double lat) const {
     return static_cast<std::int32_t>((std::clamp(lat, -90.0, 90.0) + 90) * bands_per_degree_);
   }
-  [[gnu::always_inline]] Box box_of(double lon, double lat, Step step) const {
-    const std::uint32_t band = band_of(lat);
-    const double turns = std::clamp(lon, -1000.0, 1000.0) * (1.0 / 360) + 3;
-    const auto column =
-        static_cast<std::int32_t>((turns - static_cast<std::int32_t>(turns)) * columns_[band]);
-    return {static_cast<std::uint32_t>(column), band, (step - 1) / samples_.window};
-  }
-  [[gnu::always_inline]] std::size_t word_of(Box box) const {
+  [[gnu::always_inline]] std::uint64_t mark_of(Box box) const {
     // A window's words lie side by side, so that they stay in the cache.
-    return ((box.window * 0x9e3779b97f4a7c15 >> 32) + box.band * words_per_band_ + box.column / 32) &
-           (words_.size() - 1);
+    return (((box.window * 0x9e3779b97f4a7c15 >> 32) + box.band * words_per_band_) * 32 + box.column) &
+           (32 * words_.size() - 1);
   }
   // Its place among the marked boxes.
-  std::uint32_t rank_of(Box box) const {
-    const Word word = words_[word_of(box)];
-    return word.marked_before + std::popcount(word.columns & ((1U << box.column % 32) - 1));
+  [[gnu::always_inline]] std::uint32_t rank_of(std::uint64_t mark) const {
+    const Word word = words_[mark / 32];
+    return word.marked_before + std::popcount(word.columns & ((1U << mark % 32) - 1));
   }
   void for_each_box(const Circle& circle, const auto& take) const;
 

@@ -58,12 +58,9 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
   heights_.known = densities_.known = pressures_.known = grounds_.known = 0;
   for (Plan& plan : plans_) {
     const job::SampleFinder& finder = *plan.finder;
-    const Lanes<double>&lons = bunch.position[0], &lats = bunch.position[1];
-    LaneMask near = 0;
-    for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
-      const int lane = std::countr_zero(rest);
-      near |= LaneMask{finder.may_find(lons[lane], lats[lane], bunch.step[lane])} << lane;
-    }
+    const job::SampleFinder::Particles particles{bunch.position[0], bunch.position[1], bunch.step};
+    job::SampleFinder::Marks marks;
+    LaneMask near = finder.near(runner_.set(), lanes, particles, marks);
     // Most particles near a station are far above it, which takes less to find out than whether they are over
     // it.
     if (std::popcount(near) >= near_lanes_min && std::isfinite(finder.top())) {
@@ -71,13 +68,9 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
       for (int lane = 0; lane < bunch.size; ++lane)
         near &= ~(LaneMask{heights_[lane] >= finder.top()} << lane);
     }
+    if (near == 0) continue;
     hits_.clear();
-    for (; near != 0; near &= near - 1) {
-      const int lane = std::countr_zero(near);
-      rows_.clear();
-      finder.find(lons[lane], lats[lane], bunch.step[lane], rows_);
-      for (const std::uint32_t row : rows_) hits_.push_back({lane, row});
-    }
+    finder.find(runner_.set(), near, particles, marks, hits_);
     if (!hits_.empty()) TW_TRY(add_hits(plan, bunch));
   }
   return {};

@@ -28,11 +28,7 @@ class SampleAdder {
     boost::unordered_flat_map<std::uint64_t, std::pair<std::int64_t, sums::Sum>>
         sums;  // both, by class and row
   };
-  // A particle within a row's circle.
-  struct Hit {
-    int lane;
-    std::uint32_t row;
-  };
+  using Hit = job::SampleFinder::Hit;
   // Of the air at this step.
   struct Values {
     alignas(64) Lanes<double> by_lane{};
@@ -52,7 +48,6 @@ class SampleAdder {
   const sums::Cells cells_{job_};
   std::vector<Plan> plans_;  // made at the first step, since not every visitor takes one
   std::uint32_t member_ = 0;
-  std::vector<std::uint32_t> rows_;
   std::vector<Hit> hits_;
   Values heights_, densities_;
   Values pressures_, grounds_;  // in Pa where z is a height. Otherwise z is the pressure, and gives the units
