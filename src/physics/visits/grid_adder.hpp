@@ -17,8 +17,10 @@ class GridAdder {
   // These lanes have taken a step and been settled, and their clocks have moved on. Their brick is in focus.
   // Those that have `left` are beyond an uneven wall.
   Result<> add(const Bunch& bunch, LaneMask lanes, LaneMask left = 0) {
-    TW_TRY(samples_.add(bunch, lanes));
-    return grids_.empty() || lanes == 0 ? Result<>() : add_to_all(bunch, lanes, left & lanes);
+    if (lanes == 0) return {};
+    if (!grids_.empty()) TW_TRY(add_to_all(bunch, lanes, left & lanes));
+    return samples_.add(bunch, lanes,
+                        {needs_heights_ ? &heights_ : nullptr, needs_densities_ ? &densities_ : nullptr});
   }
   void take(sums::Entries& into) {
     sums_.take(into);

@@ -42,7 +42,7 @@ Result<> SampleAdder::read(const Bunch& bunch, LaneMask lanes, auto at_once, aut
   });
 }
 
-Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
+Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes, Known known) {
   if (plans_.empty()) {
     std::vector<Plan> plans;
     for (std::uint32_t nth = 0; nth < job_.grids.size(); ++nth) {
@@ -55,7 +55,8 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
     }
     plans_ = std::move(plans);
   }
-  heights_.known = densities_.known = pressures_.known = grounds_.known = 0;
+  heights_.begin(lanes, known.heights), densities_.begin(lanes, known.densities);
+  pressures_.known = grounds_.known = 0;
   for (Plan& plan : plans_) {
     const job::SampleFinder& finder = *plan.finder;
     const job::SampleFinder::Particles particles{bunch.position[0], bunch.position[1], bunch.step};
@@ -63,7 +64,7 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes) {
     LaneMask near = finder.near(runner_.set(), lanes, particles, marks);
     // Most particles near a station are far above it, which takes less to find out than whether they are over
     // it.
-    if (std::popcount(near) >= near_lanes_min && std::isfinite(finder.top())) {
+    if ((known.heights ? near != 0 : std::popcount(near) >= near_lanes_min) && std::isfinite(finder.top())) {
       TW_TRY(read(bunch, near, &field::AirLanes::heights, &field::Air::height, heights_));
       for (int lane = 0; lane < bunch.size; ++lane)
         near &= ~(LaneMask{heights_[lane] >= finder.top()} << lane);

@@ -15,8 +15,12 @@ class SampleAdder {
   SampleAdder(const job::Job& job, Runner& runner) : job_(job), runner_(runner) {}
 
   void begin(std::uint32_t member);
-  Result<> add(const Bunch& bunch, LaneMask lanes) {
-    return has_samples_ ? add_to_all(bunch, lanes) : Result<>();
+  // What the grids have already read for these lanes, or null.
+  struct Known {
+    const Lanes<double>*heights, *densities;
+  };
+  Result<> add(const Bunch& bunch, LaneMask lanes, Known known) {
+    return has_samples_ ? add_to_all(bunch, lanes, known) : Result<>();
   }
   void take(sums::Entries& into);
 
@@ -34,10 +38,14 @@ class SampleAdder {
     alignas(64) Lanes<double> by_lane{};
     LaneMask known = 0;
 
+    void begin(LaneMask lanes, const Lanes<double>* given) {
+      known = given ? lanes : 0;
+      if (given) by_lane = *given;
+    }
     double operator[](int lane) const { return by_lane[lane]; }
   };
 
-  Result<> add_to_all(const Bunch& bunch, LaneMask lanes);
+  Result<> add_to_all(const Bunch& bunch, LaneMask lanes, Known known);
   Result<> add_hits(Plan& plan, const Bunch& bunch);
   Result<> read_air(const job::Samples& samples, const Bunch& bunch);
   Result<> read(const Bunch& bunch, LaneMask lanes, auto at_once, auto alone, Values& values);
