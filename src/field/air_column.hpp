@@ -55,10 +55,8 @@ class AirColumn {
 
   // The one whose top is at or above z, and whose base is below it.
   [[gnu::always_inline]] std::int32_t holding(double z) const {
-    return z >= z_of(levels_.cells) ? levels_.cells : holding_near(z, levels_.cell_of(z, ground_));
-  }
-  // The same for a z above the lowest level, from any cell.
-  [[gnu::always_inline]] std::int32_t holding_near(double z, std::int32_t number) const {
+    if (z >= z_of(levels_.cells)) return levels_.cells;
+    std::int32_t number = levels_.cell_of(z, ground_);  // but for its rounding
     while (number >= 0 && z < z_of(number)) --number;
     while (z >= z_of(number + 1)) ++number;
     return std::max(number, first_level_ - 1);

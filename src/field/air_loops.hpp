@@ -304,19 +304,6 @@ class AirInVectors final : public AirLanes {
     return std::nullopt;
   }
 
-  // As AirColumn::holding(), but hybrid levels are counted a whole register at a time.
-  std::int32_t holding(const AirColumn& column, int lane, double z) const {
-    if (!vertical_.is_hybrid()) return column.holding(z);
-    const Levels& levels = sampler_.levels();
-    const auto ground = static_cast<float>(grounds_[lane]), wanted = static_cast<float>(z);
-    if (z >= lowest_[lane]) return levels.cells;
-    int above = 0;
-    for (std::int32_t k = 0; k <= levels.cells; k += floats)
-      above += __builtin_popcount(
-          lanes_of(Ints(read<Floats>(&levels.ap[k]) + read<Floats>(&levels.b[k]) * ground <= wanted)));
-    return column.holding_near(z, std::clamp(above - 1, 0, levels.cells - 1));
-  }
-
   void load(Layers& layers, int lane, const AirColumn& column, std::int32_t number) {
     const Levels& levels = sampler_.levels();
     const AirColumn::Ends ends = column.ends_of(number);
@@ -383,7 +370,7 @@ class AirInVectors final : public AirLanes {
     });
     each_of(live_ & ~kept, [&](int lane) {
       if (const std::optional<AirColumn> column = column_of(lane))
-        column->prefetch_means(column->ends_of(layers.numbers[lane] = holding(*column, lane, zs[lane])));
+        column->prefetch_means(column->ends_of(layers.numbers[lane] = column->holding(zs[lane])));
     });
     // Meanwhile, the ascents.
     fill(count_, altitudes, [&](auto i) { return if_live(i, get(lowest_, i) / get(zs, i)); });
@@ -429,7 +416,7 @@ class AirInVectors final : public AirLanes {
     });
     each_of(lanes, [&](int lane) {
       if (const std::optional<AirColumn> column = column_of(lane)) {
-        const std::int32_t number = holding(*column, lane, guesses[lane]);
+        const std::int32_t number = column->holding(guesses[lane]);
         load(at_height_, lane, *column, number);
         load(at_z_, lane, *column, number);
       }
