@@ -1,6 +1,5 @@
 #include "job/samples/finder.hpp"
 
-#include <cstring>
 #include <mutex>
 #include <numeric>
 
@@ -14,7 +13,6 @@ namespace maths = field::maths;
 using field::LaneMask, field::Lanes;
 
 constexpr double box_degrees_min = 0.02, box_degrees_max = 30;
-constexpr int rows_at_once = 8;  // are read from a list, which may be shorter
 constexpr float margin = 1e-4F;  // in degrees, for rounding
 
 // Where a batch's lanes are, but for their columns, whose number depends on the band.
@@ -25,11 +23,10 @@ struct alignas(64) Boxes {
 
 // Particles, each with a circle that may hold it. So many fail that they are tried without branches.
 struct alignas(64) Pairs {
-  Lanes<double> lon{}, north{};               // of the particle; the second from the centre
-  Lanes<double> own_lon{}, sine{}, cosine{};  // of the circle
+  Lanes<double> east{}, north{}, sine{}, cosine{};  // the first two from the centre
   Lanes<float> across{}, up{};
-  Lanes<int> lanes;
-  Lanes<std::uint32_t> rows;
+  Lanes<SampleFinder::Hit> hits;
+  int count = 0;
 };
 
 #define TW_VECTOR_LOOPS "job/samples/finder_loops.hpp"
@@ -99,7 +96,7 @@ SampleFinder::SampleFinder(const Job& job, Samples samples)
   firsts_.resize(marked + 1);
   for_each_listing([&](std::uint32_t, std::uint64_t mark) { ++firsts_[rank_of(mark)]; });
   std::partial_sum(firsts_.begin(), firsts_.end(), firsts_.begin());
-  listed_.resize(firsts_.back() + rows_at_once);
+  listed_.resize(firsts_.back());
   for_each_listing([&](std::uint32_t row, std::uint64_t mark) { listed_[--firsts_[rank_of(mark)]] = row; });
 }
 
@@ -118,49 +115,33 @@ LaneMask SampleFinder::near(InstructionSet set, LaneMask lanes, const Particles&
   return found;
 }
 
-// Each pass takes many lanes or pairs with few branches, so that their loads from cold tables overlap.
 void SampleFinder::find(InstructionSet set, LaneMask lanes, const Particles& particles, const Marks& marks,
                         std::vector<Hit>& hits) const {
-  Lanes<std::array<std::uint32_t, 2>> lists;
-  for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
-    const int lane = std::countr_zero(rest);
-    const std::uint32_t rank = rank_of(marks[lane]);
-    lists[lane] = {firsts_[rank], firsts_[rank + 1]};
-    __builtin_prefetch(&listed_[firsts_[rank]]);
-  }
   Pairs pairs;
-  Hit last{-1, 0};
-  const auto try_pairs = [&](int count) {
-    LaneMask due = 0;
-    for (int n = 0; n < count; ++n) {
-      const Hit pair{pairs.lanes[n], pairs.rows[n]};
-      const Circle& circle = circles_[pair.row];
-      const Step step = particles.steps[pair.lane];
-      pairs.lon[n] = particles.lons[pair.lane], pairs.own_lon[n] = circle.lon;
-      pairs.north[n] = particles.lats[pair.lane] - circle.lat;
+  const auto try_pairs = [&] {
+    for (LaneMask rest = TW_IN_VECTORS(set, in_their_circles(pairs, chord_squared_)); rest != 0; rest &= rest - 1)
+      hits.push_back(pairs.hits[std::countr_zero(rest)]);
+    pairs.count = 0;
+  };
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    const std::uint32_t rank = rank_of(marks[lane]), end = firsts_[rank + 1];
+    const double lon = std::clamp(particles.lons[lane], -1000.0, 1000.0), lat = particles.lats[lane];
+    const Step step = particles.steps[lane];
+    for (std::uint32_t nth = firsts_[rank], last = ~0U; nth < end; last = listed_[nth++]) {
+      const std::uint32_t row = listed_[nth];
+      const Circle& circle = circles_[row];
+      const int n = pairs.count;
+      pairs.hits[n] = {lane, row};
+      pairs.east[n] = lon - circle.lon, pairs.north[n] = lat - circle.lat;
       pairs.sine[n] = circle.sine, pairs.cosine[n] = circle.cosine;
       pairs.across[n] = circle.across, pairs.up[n] = circle.up;
       // A row comes twice if two of its boxes have one hash.
-      const bool is_new = (pair.row != last.row) | (pair.lane != last.lane);
-      due |= static_cast<LaneMask>(is_new & (step >= circle.steps[0]) & (step <= circle.steps[1])) << n;
-      last = pair;
-    }
-    for (due &= TW_IN_VECTORS(set, in_their_circles(pairs, count, chord_squared_)); due != 0; due &= due - 1)
-      hits.push_back({pairs.lanes[std::countr_zero(due)], pairs.rows[std::countr_zero(due)]});
-  };
-  int count = 0;
-  for (; lanes != 0; lanes &= lanes - 1) {
-    const int lane = std::countr_zero(lanes);
-    for (auto [first, end] = lists[lane]; first < end; first += rows_at_once) {
-      if (count + rows_at_once > field::lanes_max) try_pairs(std::exchange(count, 0));
-      using Four = std::int32_t __attribute__((vector_size(16)));
-      const Four copies[rows_at_once / 4] = {lane + Four{}, lane + Four{}};
-      std::memcpy(&pairs.lanes[count], copies, sizeof copies);
-      std::memcpy(&pairs.rows[count], &listed_[first], rows_at_once * sizeof(std::uint32_t));
-      count += static_cast<int>(std::min<std::uint32_t>(end - first, rows_at_once));
+      pairs.count += (step >= circle.steps[0]) & (step <= circle.steps[1]) & (row != last);
+      if (pairs.count == field::lanes_max) try_pairs();
     }
   }
-  try_pairs(count);
+  try_pairs();
 }
 
 }  // namespace tidewright::job

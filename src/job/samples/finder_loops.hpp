@@ -26,9 +26,9 @@ inline void find_boxes(const SampleFinder::Particles& particles, int count, doub
 }
 
 // By the haversine formula.
-inline LaneMask in_their_circles(const Pairs& pairs, int count, double chord_squared) {
-  return lanes_where(count, [&](auto i) {
-           const Doubles north = get(pairs.north, i), further = within(get(pairs.lon, i), 1000) - get(pairs.own_lon, i);
+inline LaneMask in_their_circles(const Pairs& pairs, double chord_squared) {
+  return field::first_lanes(pairs.count) & lanes_where(pairs.count, [&](auto i) {
+           const Doubles north = get(pairs.north, i), further = get(pairs.east, i);
            const Doubles east = further - 360.0 * (widened(truncated(further * (1.0 / 360) + 8.5)) - 8);
            const Doubles up = half_sine(north), across = half_sine(east), own = get(pairs.cosine, i);
            const Doubles cosine = own * (1 - 2 * up * up) - get(pairs.sine, i) * 2 * up * square_root(1 - up * up);
