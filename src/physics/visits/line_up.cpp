@@ -2,7 +2,6 @@
 
 #include <emmintrin.h>
 
-#include <algorithm>
 #include <cmath>
 #include <numeric>
 
@@ -21,10 +20,7 @@ struct Sorting {
 };
 constexpr Sorting by_levels = {{32, 8}, {1, 32}};
 // Where bricks are whole columns, a row's particles also share its ground.
-Sorting by_rows(std::size_t count) {
-  constexpr std::size_t row_min = 1024;  // particles: a batch for each bin along z
-  return {__m128d{static_cast<double>(std::clamp<std::size_t>(count / row_min, 1, 16)), 16}, {16, 1}};
-}
+constexpr Sorting by_rows = {{16, 16}, {16, 1}};
 
 // A brick has no bounds along z where the field has a ground, and none at all on a mesh.
 bool has_bounds(const field::Edges::Interior& brick, int axis) {
@@ -69,7 +65,7 @@ LineUp::Queue LineUp::of(ByteView particles, const field::Edges::Interior& brick
   std::uint32_t* const order = order_.data();
 
   // Along y and z at once.
-  const auto [sides, strides] = has_bounds(brick, 2) ? by_levels : by_rows(count);
+  const auto [sides, strides] = has_bounds(brick, 2) ? by_levels : by_rows;
   const auto [south, north] = range_along(1, queue, brick);
   const auto [lowest, highest] = range_along(2, queue, brick);
   const __m128d low = {south, lowest}, scale = sides / (__m128d{north, highest} - low);
