@@ -87,7 +87,8 @@ SampleFinder::SampleFinder(const Job& job, Samples samples)
   }
   const auto for_each_listing = [&](const auto& take) {
     for (std::uint32_t row = 0; row < circles_.size(); ++row)
-      if (!samples_.rows[row].is_dropped) for_each_box(circles_[row], [&](Box box) { take(row, mark_of(box)); });
+      if (!samples_.rows[row].is_dropped)
+        for_each_box(circles_[row], [&](Box box) { take(row, mark_of(box)); });
   };
   words_.resize(std::bit_ceil(4 * circles_.size() + 4096));
   for_each_listing([&](std::uint32_t, std::uint64_t mark) { words_[mark / 32].columns |= 1U << mark % 32; });
@@ -100,7 +101,8 @@ SampleFinder::SampleFinder(const Job& job, Samples samples)
   for_each_listing([&](std::uint32_t row, std::uint64_t mark) { listed_[--firsts_[rank_of(mark)]] = row; });
 }
 
-LaneMask SampleFinder::near(InstructionSet set, LaneMask lanes, const Particles& particles, Marks& marks) const {
+LaneMask SampleFinder::near(InstructionSet set, LaneMask lanes, const Particles& particles,
+                            Marks& marks) const {
   Boxes boxes;
   TW_IN_VECTORS(set, find_boxes(particles, std::bit_width(lanes), bands_per_degree_, samples_.window, boxes));
   LaneMask found = 0;
@@ -119,7 +121,8 @@ void SampleFinder::find(InstructionSet set, LaneMask lanes, const Particles& par
                         std::vector<Hit>& hits) const {
   Pairs pairs;
   const auto try_pairs = [&] {
-    for (LaneMask rest = TW_IN_VECTORS(set, in_their_circles(pairs, chord_squared_)); rest != 0; rest &= rest - 1)
+    for (LaneMask rest = TW_IN_VECTORS(set, in_their_circles(pairs, chord_squared_)); rest != 0;
+         rest &= rest - 1)
       hits.push_back(pairs.hits[std::countr_zero(rest)]);
     pairs.count = 0;
   };

@@ -35,7 +35,8 @@ class SampleFinder {
   using Marks = field::Lanes<std::uint64_t>;
 
   // The lanes for which find() may give any.
-  field::LaneMask near(InstructionSet set, field::LaneMask lanes, const Particles& particles, Marks& marks) const;
+  field::LaneMask near(InstructionSet set, field::LaneMask lanes, const Particles& particles,
+                       Marks& marks) const;
   // Appends the hits of some of those lanes, in their order.
   void find(InstructionSet set, field::LaneMask lanes, const Particles& particles, const Marks& marks,
             std::vector<Hit>& hits) const;

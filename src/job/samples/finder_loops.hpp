@@ -31,7 +31,8 @@ inline LaneMask in_their_circles(const Pairs& pairs, double chord_squared) {
            const Doubles north = get(pairs.north, i), further = get(pairs.east, i);
            const Doubles east = further - 360.0 * (widened(truncated(further * (1.0 / 360) + 8.5)) - 8);
            const Doubles up = half_sine(north), across = half_sine(east), own = get(pairs.cosine, i);
-           const Doubles cosine = own * (1 - 2 * up * up) - get(pairs.sine, i) * 2 * up * square_root(1 - up * up);
+           const Doubles cosine =
+               own * (1 - 2 * up * up) - get(pairs.sine, i) * 2 * up * square_root(1 - up * up);
            return (magnitude(north) <= widened(read<HalfFloats>(&pairs.up[i]))) &
                   (magnitude(east) <= widened(read<HalfFloats>(&pairs.across[i]))) &
                   (4 * (up * up + own * cosine * across * across) <= chord_squared);
