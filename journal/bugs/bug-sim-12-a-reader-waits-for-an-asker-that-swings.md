@@ -3,7 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/supply/supply_test.cpp`, `Drifting.NorForOneThatSwingsToAndFro`
-- Found by: the simulator, in 5 of the first 2,500 seeds on shared hosts, such as 8000000101949
+- Found by: the simulator, in 5 of the first 2,500 seeds on shared hosts, such as 8000000101949 as 85c4c098 drew it
 
 **How it showed.** Long after the last fault, a job stepped nothing for minutes at a time. Its readers had room for about two snapshots, and requests for wind waited for up to ten minutes.
 

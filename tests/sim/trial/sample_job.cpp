@@ -111,6 +111,13 @@ const supply::WindFiles& wind_files() {
   return files;
 }
 
+// Each is read in its own way: in small pieces, plain, by whole levels, and with several times in a piece.
+const std::array<const supply::WindFiles*, 4>& wind_files_of_each_layout() {
+  static const supply::WindFiles plain(2, {}), levels(2, {1, 1, 19, 36}), times(2, {3, 3, 10, 18});
+  static const std::array all{&wind_files(), &plain, &levels, &times};
+  return all;
+}
+
 class JobText {
  public:
   JobText(Dice& dice, const std::string& name, bool on_a_mesh) : dice_(dice) {
@@ -257,8 +264,7 @@ SampleJob trace_alone(job::Submission submission) {
 
 // The names, times and inodes of temporary files differ between processes, and so does the room that they
 // take in a job. The size of a frame decides when it arrives, so the job's text makes up the difference.
-void even_out_size(job::Job& job) {
-  constexpr std::size_t room_for_files = 2 * KiB;
+void even_out_size(job::Job& job, std::size_t room_for_files = 2 * KiB) {
   if (job.field.flow != field::Flow::files) return;
   job::Job bare = job;
   bare.field.files = {};
@@ -333,15 +339,18 @@ SampleJob draw_unequal_job(Dice dice, bool with_grids) {
 SampleJob draw_job_with_owners(Dice dice, const std::string& name) {
   const std::uint64_t seconds = dice.between(4, 15), steps = 8 * seconds, members = dice.between(1, 2);
   const std::uint64_t count = dice.between(40, 600 / members), side = dice.one_of({4, 4, 8});
+  const bool backward = dice.chance(0.2);
+  const supply::WindFiles& winds =
+      *wind_files_of_each_layout()[dice.below(wind_files_of_each_layout().size())];
   std::vector<std::string> files;
   for (std::uint32_t member = 0; member < members; ++member)
-    files.push_back(fmt::format("'{}'", wind_files().path(member).string()));
+    files.push_back(fmt::format("'{}'", winds.path(member).string()));
   std::string text = fmt::format("name = '{}'\n", name);
   text += fmt::format("field = {{files = [{}], wind = ['u', 'v', 'w'], fastest = 1e6}}\n",
                       fmt::join(files, ", "));
-  text +=
-      fmt::format("time = {{start = 1970-01-01T00:00:00Z, runtime = {}, step = 0.125, record_every = {}}}\n",
-                  seconds, dice.one_of({0.125, 1.0, 4.0}));
+  text += fmt::format("time.start = 1970-01-01T00:00:{:02}Z\ntime.runtime = {}{}\n", backward ? seconds : 0,
+                      backward ? "-" : "", seconds);
+  text += fmt::format("time.step = 0.125\ntime.record_every = {}\n", dice.one_of({0.125, 1.0, 4.0}));
   text += fmt::format("particles.count = {}\nphysics.name = 'euler'\n", count);
   if (dice.chance(0.5)) text += "particles.region = [[100, 140], [10, 40], [300, 400]]\n";
   text += fmt::format("tuning.brick = [{0}, {0}, 2]\n", side);
@@ -351,10 +360,11 @@ SampleJob draw_job_with_owners(Dice dice, const std::string& name) {
   if (dice.chance(0.3)) text = with_grids_drawn(dice.fork(), text);
 
   job::Submission submission = must(job::parse_job(text));
+  if (dice.chance(0.25)) list_seeds(dice, submission);
   for (int axis = 0; axis < 3; ++axis)
     submission.job.plan.grid.tile[axis] = submission.job.plan.bricks.cells[axis] << dice.below(2);
   SampleJob sample = trace_alone(std::move(submission));
-  even_out_size(sample.submission.job);
+  even_out_size(sample.submission.job, 6 * KiB);
   return sample;
 }
 
@@ -396,7 +406,7 @@ void prepare_job_inputs(bool unequal) {
   if (unequal) compiled_mayfly();
   light_wanderer();
   heavy_wanderer();
-  wind_files();
+  wind_files_of_each_layout();
   sea_folder();
 }
 
