@@ -225,12 +225,13 @@ def times_flux(times: Any) -> Iterator[list[str]]:
             fluxes = times.values() if are_named else [times]
             table = _plain({"release": [{"flux": each} for each in fluxes]}, "")
             _anchor_paths(table, Path.cwd())
+            has_arrays = any(True for _ in arrays_in(times))  # which may have come from any file
             write_fluxes(table, Path(folder))
             maps = [each.get("flux") for each in table["release"]]
             if not maps or not all(isinstance(each, dict) for each in maps):
                 raise BadInput('times: give a Dataset, or {"files": ..., "variable": ...}, or a dict of those by name')
             names = map(str, times if are_named else [maps[0].get("variable", "flux")])
-            text = tomli_w.dumps({"flux": dict(zip(names, maps, strict=True))})
+            text = tomli_w.dumps({"unnamed_inputs": has_arrays, "flux": dict(zip(names, maps, strict=True))})
             (file := Path(folder, "times")).write_text(text, "utf-8")
             yield [f"--times-flux={file}"]
         except BadInput as error:

@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "export/draft.hpp"
 #include "export/grid_layout.hpp"
 #include "export/layout.hpp"
 #include "export/netcdf_file.hpp"
@@ -24,7 +25,8 @@ struct Fluxes {
   Fluxes(toml::table text, const job::Job& job, const job::Grid& grid, const GridRequest& request)
       : table(std::move(text)), molar_mass(request.molar_mass) {
     const job::Section root(table);
-    root.allow_only({"flux"});
+    root.allow_only({"flux", "unnamed_inputs"});
+    reader.has_unnamed_inputs = root.flag("unnamed_inputs");
     const job::Section all = root.section("flux");
     names = all.keys();
     const auto is_a_map = [&](const std::string& name) {
@@ -39,6 +41,7 @@ struct Fluxes {
       const job::Section keys = all.section(name);
       maps.emplace_back(keys, std::filesystem::absolute(request.flux_file).parent_path(), job, grid,
                         held_bytes_max / names.size());
+      std::ranges::copy(maps.back().map().paths(), std::back_inserter(reader.inputs));
       if (!keys.has("molar_mass")) continue;
       const double own = keys.positive("molar_mass", "44.01");
       if (molar_mass != 0 && own != molar_mass)
@@ -53,6 +56,7 @@ struct Fluxes {
   double molar_mass;  // 0 if neither the request nor any map gives it
   std::vector<std::string> names;
   std::vector<job::flux::OnGrid> maps;
+  job::Job reader;  // has only the maps as its inputs, so that the product replaces none
 };
 
 // Calls `use` with them, and returns its result or their mistake.
@@ -268,6 +272,7 @@ Result<> check_flux_product(const job::Job& job, const job::Grid& grid, const Gr
     const std::uint64_t members = request.only_member ? 1 : job.field.members;
     if (members * fluxes.maps.size() * (request.only_class ? 1 : grid.classes) > dense_cells_max)
       return bad_input("--times-flux: there are too many values; give fewer maps, or one --member");
+    TW_TRY(format_of_destination(request.out, fluxes.reader, request.overwrite));
     return {};
   });
 }

@@ -212,3 +212,18 @@ def test_mistakes_are_refused(times: Callable[[], Any], changes: dict[str, Any],
 def test_only_a_footprint_is_multiplied() -> None:
     with pytest.raises(tw.BadInput, match='ask for "footprint"'):
         tw.reference_grid(JOB, "fp", times=inventory())
+
+
+def test_no_product_replaces_its_own_map(cluster: Cluster) -> None:
+    inventory().to_netcdf("fossil.nc")
+    Path("link.nc").symlink_to("fossil.nc")
+    Path("job.toml").write_text(tomli_w.dumps(JOB))
+    before, job = Path("fossil.nc").read_bytes(), tw.Cluster(cluster.file).submit("job.toml").wait(progress=False)
+    for name in ("fossil.nc", "link.nc"):
+        with pytest.raises(tw.BadInput, match="own input"):
+            job.export_grid("fossil.nc", "fp", "footprint", times={"files": [name], "variable": "co2"}, overwrite=True)
+    with pytest.raises(tw.BadInput, match="overwrite=True"):
+        job.export_grid("fossil.nc", "fp", "footprint", times=xr.load_dataset("fossil.nc"))
+    assert Path("fossil.nc").read_bytes() == before
+    for _ in range(2):
+        job.export_grid("seen.nc", "fp", "footprint", times={"files": ["fossil.nc"], "variable": "co2"})
