@@ -951,5 +951,5 @@ Worst class first. Each entry names its test in full.
 | [filer-08](bug-filer-08-an-older-versions-selection-cannot-be-written-again.md) | an older version's selection cannot be written again | other promise | `system/test_golden.py` | fixed |
 | [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `system/test_backups.py` | fixed |
 | [final-02](bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md) | a move overwrites the file of a running back-up | other promise | `system/test_moving_safely.py` | fixed |
-| [final-03](bug-final-03-a-restored-job-is-done-and-99-percent-stepped.md) | a restored job is done, and 99% stepped | other promise | `bugs/final-03-a-restored-job-is-done-and-99-percent-stepped.py` | open |
+| [final-03](bug-final-03-a-restored-job-is-done-and-99-percent-stepped.md) | a restored job is done, and 99% stepped | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |

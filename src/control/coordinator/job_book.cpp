@@ -191,7 +191,10 @@ void JobBook::take(const platform::Registry::Entry& stored) {
     return;
   }
   record->status.reason = abridged(std::move(record->status.reason));
-  entry = {.record = std::move(*record), .revision = stored.revision, .written_at = watch_.now()};
+  // A record that came back from a deed may have the forecast of its last moments.
+  entry = {.record = with_status(*record, record->status),
+           .revision = stored.revision,
+           .written_at = watch_.now()};
   last_place_ = std::max(last_place_, entry.record.place);
   if (!entry.record.uploading) on_change_(entry.record);
 }

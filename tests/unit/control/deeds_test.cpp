@@ -24,6 +24,7 @@ TEST(Deeds, AJobIsDoneOnItsOwnDisksBeforeTheRegistryIsTold) {
     start_the_stopped(cluster);
     cluster.world.run_for(1s);
     expect_done(cluster, 1, *digest);
+    EXPECT_EQ(std::get<JobStatus>(ask_all(cluster, ask::Status{1})).share_stepped_or_done(), 1);
   }
 }
 
