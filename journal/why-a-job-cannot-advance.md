@@ -42,3 +42,9 @@ The scripts of all eight pass. With its control and set-up, that of ops-17 now t
 `test_a_filesystem_that_hangs_pauses_its_job_and_no_other` failed once in 0.16.0. A job whose file was gone for all three nodes showed as `running` for 3.7 s, in 2 of 8 runs, and in 4 of 8 with 0.15.0.
 A shard had left a node that lacked the file, and its earlier steps were taken again. Those counted as the others having the wind. The test saw it only if its second job ended within 0.2 s.
 Now only a stored leg or a new foremost step counts, and 12 of 12 runs stayed paused. The price is that a job may show as `paused` until its next leg, while others redo particles that are behind. The test is unchanged.
+
+`unit/control/lacking_wind_test.cpp` now feeds a supervisor made-up reports. Its tests of the rule fail with the old one. It was also attacked from both sides:
+
+- **It hides no hung job.** A standstill is still counted while the job is in doubt, and the reason names the file. Each node that comes to lack the wind voids the proof.
+- **It pauses no job whose nodes all have the wind,** however many steps are repeated.
+- **It could stop a sound job for good.** Behind eight paused jobs, one whose wind only some nodes lacked got trials of 30 s. Each began at the last stored leg, so with longer legs none got further than before. The old rule had ended the doubt at the first step. Now a trial lasts until 30 s after its last step.

@@ -8,6 +8,7 @@ constexpr std::size_t traced_jobs_max = 8, traced_jobs_of_all_priorities_max = 1
 // Besides those. Nodes must have a job to see that its input is back, so any others take turns at that.
 constexpr std::size_t blocked_jobs_max = 8, trials_max = 8;
 constexpr Duration set_aside_for = 15s;
+// Without a step. To get further than before, a trial must first repeat all since the last stored leg.
 constexpr Duration trial_elsewhere_max = 30s;
 
 class Places {
@@ -72,7 +73,7 @@ std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census
         chosen.insert(id);
         ++blocked;
       } else if (blocker.kind == some_nodes && next.set_aside_at() &&
-                 next.traced_for(census) < trial_elsewhere_max) {
+                 next.unadvanced_for(census) < trial_elsewhere_max) {
         ask_for_a_trial();
       } else {
         next.set_aside(census, blocker.reason);

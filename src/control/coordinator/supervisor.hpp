@@ -87,7 +87,8 @@ class Supervisor {
   void queue_for_trial() { set_aside_for_.clear(); }
   // When it was last set aside, unless it has since got further than ever.
   std::optional<Duration> set_aside_at() const { return set_aside_at_; }
-  Duration traced_for(const Census& census) const { return census.now - untraced_at_; }
+  // Since it last took a step or stored a leg, or else since its turn began.
+  Duration unadvanced_for(const Census& census) const { return census.now - advanced_at_; }
   bool is_traced() const { return traced_; }
   bool has_started(NodeId node) const { return nodes_.contains(node); }
   bool has_any_started() const { return !nodes_.empty(); }
@@ -168,6 +169,7 @@ class Supervisor {
   Forecast forecast_;
   std::optional<Duration> set_aside_at_;
   std::string set_aside_for_;
+  Duration advanced_at_{};
   Duration untraced_at_{}, unstored_at_{};  // when it was last so; the latter, if a leg lacked two copies
   double share_reached_max_ = 0;
   std::uint64_t legs_traced_max_ = 0;

@@ -74,13 +74,15 @@ void Supervisor::set_aside(const Census& census, std::string reason) {
 // show that other nodes have the wind, since a shard that has moved takes its earlier steps again.
 void Supervisor::note_trial(const Census& census, double share_reached, bool has_moved) {
   if (!traced_) untraced_at_ = census.now;
+  if (!traced_ || has_moved) advanced_at_ = census.now;
   const std::uint64_t legs = catalog_.totals().legs_traced;
   const bool is_further = traced_ && (legs > legs_traced_max_ || share_reached > share_reached_max_);
   unfit_.review(is_further, census.now);
   legs_traced_max_ = traced_ ? std::max(legs, legs_traced_max_) : legs;
   share_reached_max_ = wants_tracing() ? std::max(share_reached, share_reached_max_) : 0;
   const bool is_over = !wants_tracing() || !needs_nodes(census);
-  if (is_over || (traced_ && has_moved) || traced_for(census) > trouble_shows_within) set_aside_for_.clear();
+  if (is_over || (traced_ && has_moved) || census.now - untraced_at_ > trouble_shows_within)
+    set_aside_for_.clear();
   if (is_over || (is_further && set_aside_for_.empty())) set_aside_at_.reset();
 }
 
