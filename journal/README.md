@@ -201,6 +201,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Results outlive the cluster: buckets, `backup` and `restore`](results-outlive-the-cluster.md)
 - [Back-ups, presumptions and packing: an independent review](back-ups-and-presumptions-reviewed.md)
 - [One id for each life of a job](one-id-for-each-life.md)
+- [Reading a stopped job](reading-a-stopped-job.md)
 - [The disk list](the-disk-list.md)
 - [A wind's times, directions, axes and levels come from declarations](declared-meanings.md)
 - [What a neighbour can reach](what-a-neighbour-can-reach.md)

@@ -37,4 +37,4 @@ No seed could have found the first fault: a prefix that is too short is still tr
 
 - The real nodes were called slow only for lateness, never for starvation, even when two shared a core with three busy loops. The machine's load was about 100 on 32 cores.
 - Nothing here had thousands of nodes, or real gateways. The cost of asking every node during a backlog was not measured at that size.
-- A node that keeps restarting is not awaited, with or without a backlog. Nor does a node that is checking its disk tell a reader what it holds, so a cancelled job can still read short just after a restart of all its holders.
+- A node that keeps restarting is not awaited, with or without a backlog. Nor does a node that is checking its disk tell a reader what it holds, so a cancelled job can still read short just after a restart of all its holders. Both were real, and are [fixed](reading-a-stopped-job.md).

@@ -62,7 +62,7 @@ Result<> export_job(const Options& options) {
     grid.overwrite = options.overwrite;
     if (options.partial && !results->complete())
       return check_done(*results, true, "export").and_then([&] {
-        return export_partial_grid(*results, grid);
+        return export_partial_grid(*results, grid).map([&] { warn_of_losses(*results); });
       });
     return options.grid_file ? export_grid_of_records(*results, *options.grid_file, grid)
                              : export_grid(*results, grid);
@@ -99,6 +99,7 @@ Result<> export_job(const Options& options) {
   const job::TrackSource source = results->selected(*selection, {.survivors = options.partial});
   TW_TRY(options.parallel ? by_the_nodes(**client, *results, request)
                           : exports::write(results->job(), source, request));
+  warn_of_losses(*results);
   return {};
 }
 

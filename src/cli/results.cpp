@@ -42,6 +42,7 @@ Result<> read(const Options& options, const client::Results& results) {
              ? print_all(results)
              : exports::print_selection(job, results.selected(*selection, {.with_endings = false}),
                                         *selection, stdout));
+  warn_of_losses(results);
   if (!results.may_be_done()) return {};
   return unavailable(
       fmt::format("these are prefixes, but job {} may be done: only etcd can tell, and it cannot be reached; "

@@ -135,6 +135,7 @@ Result<> scan(const Options& options) {
   }
   if (results->has_met_prefixes())
     fmt::print(stderr, "tidewright: warning: only prefixes of some trajectories were scanned\n");
+  warn_of_losses(*results);
   return {};
 }
 

@@ -341,6 +341,8 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
     if (page) {
       page->copies.insert(page->copies.begin(), known->copies.begin(), known->copies.end());
       page->nodes.merge(known->nodes);
+      page->checking.merge(known->checking);
+      page->has_losses |= known->has_losses;
     }
     known = std::move(page);
   }

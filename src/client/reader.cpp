@@ -128,6 +128,11 @@ void Reader::settle_for_what_survives() {
   advance_all();
 }
 
+void Reader::set_insistent(bool insists) {
+  insists_ = insists;
+  ticks_since_progress_ = 0;
+}
+
 Result<Reader::Batch> Reader::take_batch() {
   TW_CHECK(ready());
   Batch batch = std::move(batches_.front());
@@ -263,7 +268,9 @@ void Reader::advance_all() {
 
 // No holder gives that leg. A prefix ends there, and a whole read looks for it afresh.
 void Reader::do_without(Batch& batch, std::uint32_t leg) {
-  if (extent_ == Extent::whole) return void(lost_ = true);
+  const auto has_it = [&](const Copy& copy) { return covers(copy, leg); };
+  if (extent_ == Extent::whole || (insists_ && std::ranges::any_of(copies_of(batch.shard), has_it)))
+    return void(lost_ = true);
   batch.outcome.reset();
   batch.proven = 0;
   batch.legs.resize(leg);

@@ -51,6 +51,8 @@ class Reader : private StoreChannel {
   // It has waited in vain for as long as it will, so take() would fail.
   bool has_given_up() const { return ready() && !batches_.front().complete() && !batches_.front().error; }
   // Some leg is nowhere to be had just now.
+  // Whether a prefix may end only at a leg that no copy is said to have. It may anywhere, at first.
+  void set_insistent(bool insists);
   bool has_lost_a_leg() const { return lost_; }
   // From now on its extent is `surviving`.
   void settle_for_what_survives();
@@ -170,6 +172,7 @@ class Reader : private StoreChannel {
   std::unique_ptr<platform::Alarm> alarm_;
   std::uint32_t answer_ticks_ = 0;  // the longest that an answer has lately taken
   std::uint32_t ticks_ = 0, ticks_since_located_ = 0, ticks_since_progress_ = 0;
+  bool insists_ = false;
   bool lost_ = false;  // some leg is not where it was said to be
 };
 

@@ -12,6 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr platform::Duration holders_awaited_for = 1min, located_again_after = 250ms;
+
 // Readers give up by themselves.
 void run_until(Connection& connection, const std::function<bool()>& done) {
   while (!connection.run_until(done, 1min)) {
@@ -26,13 +28,33 @@ Result<Results> Results::open(Client& client, JobId id) {
   return Results(client, std::move(*snapshot));
 }
 
+// What a reader gets of a job that was stopped passes for all of it, so nodes that may have more are awaited.
+Result<control::Locations> Results::locate(std::uint32_t first_shard, std::uint32_t end_shard) const {
+  Connection& connection = client_->connection();
+  for (const platform::Instant began = connection.clock().now();;) {
+    Result<control::Locations> found = client_->locate(status_.id, first_shard, end_shard);
+    if (!found || !is_stopped()) return found;
+    if (found->checking.empty()) {
+      *has_met_losses_ |= found->has_losses;
+      return found;
+    }
+    if (connection.clock().now() - began > holders_awaited_for) {
+      return unavailable(fmt::format(
+          "the node at {} may have more of job {}, but keeps restarting or is still checking its disk: try "
+          "again later, or stop it for two minutes to do without",
+          found->checking.begin()->second.address, control::job_id_text(status_.id)));
+    }
+    connection.run_until([] { return false; }, located_again_after);
+  }
+}
+
 Result<Step> Results::keep_to_stored_legs(std::uint32_t first_member, std::uint32_t end_member) {
   const std::uint32_t each = job_->shards_per_member();
   std::uint32_t legs = job_->legs();
   for (const auto& [first, end] :
        {std::pair(first_member * each, end_member * each),
         std::pair(job_->sum_shard(first_member, 0), job_->sum_shard(end_member, 0))}) {
-    Result<control::Locations> found = client_->locate(status_.id, first, end);
+    Result<control::Locations> found = locate(first, end);
     TW_TRY(found);
     std::ranges::sort(found->copies, {}, &control::Locations::Copy::first_leg);
     std::vector<std::uint32_t> ends(end - first);
@@ -236,19 +258,24 @@ Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
 
 Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take, bool may_settle) const {
   Connection& connection = client_->connection();
+  bool insists = is_stopped() && !stored_legs_;
+  reader.set_insistent(insists);
   while (!reader.finished()) {
     run_until(connection, [&] { return reader.ready() || reader.wanted(); });
     if (may_settle &&
         (reader.ready() ? reader.has_given_up() : reader.has_lost_a_leg() && is_beyond_repair())) {
       may_settle = false;
       reader.settle_for_what_survives();
+    } else if (insists && reader.ready() && reader.has_given_up()) {
+      *has_met_losses_ = true;
+      reader.set_insistent(insists = false);
     } else if (reader.ready()) {
       TW_TRY(take());
       // Sends the requests that `take` made, so that the holders work while the sink does.
       connection.run_until([] { return false; }, 0s);
     } else {
       const Reader::Shards shards = *reader.wanted();
-      const Result<control::Locations> locations = client_->locate(status_.id, shards.first, shards.end);
+      const Result<control::Locations> locations = locate(shards.first, shards.end);
       TW_TRY(locations);
       reader.locate(shards, *locations);
     }

@@ -51,6 +51,8 @@ class Results {
                const std::function<Result<>(const Answers&)>& take) const;
   // Whether any answer so far was of less than whole trajectories.
   bool has_met_prefixes() const { return *has_met_prefixes_; }
+  // Whether a job that was stopped had stored legs which were out of reach when they were sought.
+  bool has_met_losses() const { return *has_met_losses_; }
   bool can_only_read() const { return client_->connection().cluster().credentials.read_only; }
   // Of a complete job. Each track has its last record and its ending, and may lack the rest.
   job::TrackSource ends() const;
@@ -79,6 +81,8 @@ class Results {
     sums::Cell first = ~sums::Cell{0};
     sums::Entries entries;
   };
+  bool is_stopped() const { return control::has_ended(status_.state) && !complete(); }
+  Result<control::Locations> locate(std::uint32_t first_shard, std::uint32_t end_shard) const;
   Result<> fetch_ends() const;
   Result<> fetch_proofs_of_sums(std::uint32_t member) const;
   Result<> read(job::TrajectoryRange range, const job::TrackSink& sink, bool may_settle) const;
@@ -97,6 +101,7 @@ class Results {
   std::shared_ptr<Proofs> proofs_ = std::make_shared<Proofs>();
   std::shared_ptr<LaterSheets> later_ = std::make_shared<LaterSheets>();
   std::shared_ptr<bool> has_met_prefixes_ = std::make_shared<bool>();
+  std::shared_ptr<bool> has_met_losses_ = std::make_shared<bool>();
 };
 
 }  // namespace tidewright::client

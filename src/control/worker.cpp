@@ -232,8 +232,11 @@ Answer Worker::answer(const Question& question, NodeId self, bool knows_jobs) co
     if (known != remembered_.end()) return *known->job;
   } else if (const auto* where = std::get_if<ask::Locate>(&question); where != nullptr && where->own) {
     // One that is still checking its disk would seem to witness that a job has got no further.
-    if (self < bulletin_.view()->members.size() && (store_.is_checked() || where->seeds))
-      return locate(*where, self);
+    if (self < bulletin_.view()->members.size()) {
+      return store_.is_checked() || where->seeds
+                 ? locate(*where, self)
+                 : Locations{.checking = {{self, bulletin_.view()->members[self]}}};
+    }
   } else if (const auto* page = std::get_if<ask::Cluster>(&question); page && bulletin_.version() != 0) {
     ClusterStatus cluster{.view = *bulletin_.view(), .knows_jobs = knows_jobs};
     cluster.nodes.resize(cluster.view.members.size());

@@ -120,6 +120,18 @@ def test_a_cancelled_job_stays_cancelled(cluster, tmp_path):
     cluster("export", job_id, "-o", tmp_path / "out.nc", expect=1)
 
 
+def test_a_cancelled_job_that_has_lost_results_says_so(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    job_id = GatedJob(tmp_path).start(cluster)
+    cluster("cancel", job_id)
+    assert "stored more" not in cluster("read", job_id).stderr
+    cluster.down()
+    for path in cluster.folder.glob("nodes/*/data/*.chunks"):
+        path.unlink()
+    assert "stored more" in cluster.up()("read", job_id).stderr
+    assert "stored more" in cluster("export", job_id, "--partial", "-o", tmp_path / "out.nc").stderr
+
+
 def test_delete_frees_one_job_and_spares_the_others(start_cluster, tmp_path):
     cluster = start_cluster(3)
     small = write_job(tmp_path, "gyre")

@@ -15,6 +15,7 @@ constexpr Duration erasure_max = 3s;
 constexpr Duration outcomes_sought_for = 4s;
 constexpr Duration wait_max = 5s;
 constexpr Duration lead_taken_within = 15s;  // by the larger side of a partition
+constexpr Duration restart_within = 10s;
 constexpr Duration client_gone_after = 10min;
 // A successor is seldom both chosen and informed sooner than this after our last write.
 constexpr Duration fresh_for = 1s;
@@ -334,8 +335,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     return judge_cancellation(id, waited);
   if (const auto* where = std::get_if<ask::Locate>(&question)) {
     if (where->seeds) return locate_seeds(*where);
-    if (supervisor.differs()) return Locations();
-    return supervisor.catalog().locate(where->first_shard, where->end_shard, nodes_.view());
+    return locate_chunks(supervisor, *where);
   }
   if (std::holds_alternative<ask::Definition>(question)) {
     const SharedBytes bytes = book_.definition(id);
@@ -412,6 +412,28 @@ JobStatus Desk::status_of(const Supervisor& job, const Census& census) const {
       !deed.suffices(job.outline().copies))
     status.shortage->deed_copies = deed.copies;
   return status;
+}
+
+// A job that was stopped is never traced again, so its reader must know who may be about to bring more of it.
+Locations Desk::locate_chunks(const Supervisor& job, const ask::Locate& question) const {
+  if (job.differs()) return {};
+  const Census census = nodes_.census();
+  Locations locations = job.catalog().locate(question.first_shard, question.end_shard, census.view);
+  const JobState state = book_.find(job.id())->status.state;
+  if (state != JobState::cancelled && state != JobState::failed) return locations;
+  if (job.legs_missing() == 0 && job.uncounted().disks.empty()) return locations;
+  // During a backlog the answer is not confirmed, and the reader hears the living nodes themselves.
+  const bool has_backlog = nodes_.any_backlog();
+  locations.has_losses = job.legs_missing() > 0 && !has_backlog;
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    const NodeFacts& facts = census.nodes[node];
+    const bool may_return =
+        census.view.members[node].is_expected() && (outlook_.gathering || census.is_restless(node) ||
+                                                    census.now - facts.steadiness.lost_at() < restart_within);
+    if (census.view.alive(node) ? !facts.status.ready && !has_backlog : may_return)
+      locations.checking[node] = census.view.members[node];
+  }
+  return locations;
 }
 
 Locations Desk::locate_seeds(const ask::Locate& question) const {

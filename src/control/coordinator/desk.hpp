@@ -58,6 +58,7 @@ class Desk {
   bool awaits_distant_note(const Question& question) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
   std::optional<Answer> judge_departure(const Ticket& ticket, const ask::Drained& question) const;
+  Locations locate_chunks(const Supervisor& job, const ask::Locate& question) const;
   Locations locate_seeds(const ask::Locate& question) const;
   bool is_erased(JobId id) const;
   job::ClusterShape shape() const;

@@ -1,0 +1,31 @@
+# Reading a stopped job
+
+**The problem.** A reader ends a prefix at the first leg that it cannot have. For a running job that is harmless. A cancelled or failed one never grows, so a user exports it and deletes it.
+[A review](the-protocols-of-0.16.0-reviewed.md) suspected short reads from the code. Four stories showed them, each with success and no word, on a job of 4,768 records:
+
+| Two of three nodes | Records before | Now |
+|---|---|---|
+| Are checking their disks | 3,168 | 4,768 |
+| The same, with no etcd or coordinator | 4,376 | 4,768 |
+| Restart during the read | 3,560 | 4,768 |
+| Keep restarting, and are away just then | 3,168 | 4,768 |
+
+## What we chose
+
+- If the catalog lacks legs that the job had, or disks were out of sight as it stopped, the coordinator names the nodes that may bring more. Those are checking their disks, or are away and restless, or were lost within 10 s.
+  With no coordinator, a node that is checking names itself.
+- The reader waits for them for a minute, and then refuses and names one. A job that lacks nothing waits for nobody.
+- A leg that some copy is said to have is sought again, for up to a minute, before a prefix ends there.
+- If legs stay out of reach, `read`, `scan` and `export` give what there is, and say so.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Refuse whenever a leg is missing | A job's last legs may have had one copy, so one lost disk would make it unreadable for good. Earlier versions promise prefixes. |
+| Wait whenever any node checks its disk | That may take hours, and mostly the other copies suffice. |
+| Let a node serve before it has checked its disk | It would seem to witness that a job has got no further. |
+
+## What stays
+
+Without a coordinator, nobody counts what is missing, so holders that are away give no warning. Nor does `export --parallel` give it, though its nodes wait as any reader does. `status` shows the missing chunks.

@@ -1,0 +1,123 @@
+// A cancelled job is never traced again, so what a reader gets of it passes for all that it stored.
+#include "client/results.hpp"
+#include "sim/stories/operator.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+// How many records a read gives. `midway` is called after its first trajectories.
+Result<std::size_t> count_records(const client::Results& results, std::function<void()> midway = {}) {
+  std::size_t records = 0;
+  TW_TRY(results.source()({0, results.job().trajectories()}, [&](std::span<const job::Track> tracks) {
+    for (const job::Track& track : tracks) records += track.steps.size();
+    if (midway) std::exchange(midway, {})();
+    return Result<>();
+  }));
+  return records;
+}
+
+Result<std::size_t> count_records(Operator& it) {
+  return client::Results::open(it.client, it.id).and_then([](const client::Results& results) {
+    return count_records(results);
+  });
+}
+
+// The script is given the number of records that the job has.
+void with_a_cancelled_job(const std::function<void(Operator&, std::size_t)>& script, Duration lasts = 60s) {
+  Scenario scenario = in_zones(3, 0);
+  scenario.errands[0].aim = Scenario::Errand::Aim::cancel;
+  scenario.errands[0].regret_after = 2s;
+  scenario.errands[0].read_meanwhile = false;
+  operate(
+      std::move(scenario),
+      [&](Operator& it) {
+        ASSERT_TRUE(
+            it.await([&] { return it.client.status(it.id).value().state == control::JobState::cancelled; }));
+        sleep(it.client, 5s);
+        const std::size_t stored = count_records(it).value();
+        ASSERT_GT(stored, 96U);
+        script(it, stored);
+      },
+      lasts);
+}
+
+// Nodes 1 and 2 have the only copies of some chunks. Each of their lives checks its disk for some seconds.
+void restart_holders(const Stage& stage, Duration down, int slowness = 40) {
+  stage.world.conditions.disk.latency = 20ms;
+  for (const std::size_t node : {1, 2}) {
+    stage.cluster.machine(node).kill();
+    stage.world.after(down, [=] {
+      stage.cluster.start(node);
+      stage.cluster.machine(node).running()->disk.slow_down(slowness);
+    });
+  }
+}
+
+TEST(StoppedJobs, AReadAwaitsHoldersThatAreCheckingTheirDisks) {
+  with_a_cancelled_job([](Operator& it, std::size_t stored) {
+    restart_holders(it.stage, 10ms);
+    sleep(it.client, 1s);
+    EXPECT_EQ(count_records(it).value(), stored);
+  });
+}
+
+TEST(StoppedJobs, AndDoesSoWithoutEtcd) {
+  with_a_cancelled_job([](Operator& it, std::size_t stored) {
+    restart_holders(it.stage, 10ms);
+    sleep(it.client, 1s);
+    it.stage.world.registry.down = true;
+    it.stage.cluster.machine(0).kill();
+    it.stage.cluster.start(0);
+    const Result<std::size_t> records = count_records(it);
+    it.stage.world.registry.down = false;
+    EXPECT_EQ(records.value(), stored);
+  });
+}
+
+TEST(StoppedJobs, AReadOutlastsARestartOfItsHolders) {
+  with_a_cancelled_job([](Operator& it, std::size_t stored) {
+    const client::Results results = client::Results::open(it.client, it.id).value();
+    EXPECT_EQ(count_records(results, [&] { restart_holders(it.stage, 10ms); }).value(), stored);
+  });
+}
+
+TEST(StoppedJobs, AReadAwaitsHoldersThatKeepRestarting) {
+  with_a_cancelled_job([](Operator& it, std::size_t stored) {
+    for (int life = 0; life < 5; ++life)
+      it.stage.world.after(4s * life, [stage = it.stage] { restart_holders(stage, 3s); });
+    sleep(it.client, 14s);
+    EXPECT_EQ(count_records(it).value(), stored);
+  });
+}
+
+TEST(StoppedJobs, AReadRefusesAfterAMinuteAndSaysSoIfHoldersAreGone) {
+  const auto script = [](Operator& it, std::size_t stored) {
+    restart_holders(it.stage, 10ms, 5000);
+    sleep(it.client, 1s);
+    const Result<std::size_t> refused = count_records(it);
+    ASSERT_FALSE(refused) << *refused << " of " << stored;
+    EXPECT_NE(refused.error().message.find("checking its disk"), std::string::npos);
+    for (const std::size_t node : {1, 2}) it.stage.cluster.machine(node).kill();
+    sleep(it.client, 1s);
+    const client::Results results = client::Results::open(it.client, it.id).value();
+    EXPECT_LT(count_records(results).value(), stored);
+    EXPECT_TRUE(results.has_met_losses());
+    for (const std::size_t node : {1, 2}) it.stage.cluster.start(node);
+  };
+  with_a_cancelled_job(script, 120s);
+}
+
+TEST(StoppedJobs, AReadAwaitsNoNodeThatItCanDoWithout) {
+  with_a_cancelled_job([](Operator& it, std::size_t stored) {
+    it.stage.cluster.machine(2).kill();
+    const Duration began = it.stage.world.now();
+    const client::Results results = client::Results::open(it.client, it.id).value();
+    EXPECT_EQ(count_records(results).value(), stored);
+    EXPECT_FALSE(results.has_met_losses());
+    EXPECT_LT((it.stage.world.now() - began) / 1s, 5);
+    it.stage.cluster.start(2);
+  });
+}
+
+}  // namespace
+}  // namespace tidewright::sim
