@@ -37,13 +37,9 @@ class Desk {
     platform::Instant came_at;
     Duration came_in{};  // the same by the watch, as rounds are
   };
-  void submit(const Ticket& ticket, const ask::Submit& submission);
-  void take_backed_up(const Ticket& ticket, const ask::Submit& submission);
-  Answer find(const JobKey& key) const;
-  Error deny(JobId id) const;  // that there is such a job
-  void withdraw(const Ticket& ticket, JobId id);
-  void cancel(const Ticket& ticket, JobId id);
-  void erase(const Ticket& ticket, const ask::Delete& question);
+  // A successor is seldom both chosen and informed sooner than this after our last write.
+  static constexpr Duration fresh_for = 1s;
+  static Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why)}; }
 
   // Of a question that needs the jobs, while disks are awaited or the cluster has not begun.
   bool is_barred(const Question& question) const;
@@ -51,6 +47,16 @@ class Desk {
   // These two return false if the request must wait.
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
+  void wait(const Ticket& ticket, Question question);
+  void reply(const Ticket& ticket, Answer answer, bool confirmed = true, bool advancing = false);
+
+  // In desk_changes.cpp.
+  void submit(const Ticket& ticket, const ask::Submit& submission);
+  void take_backed_up(const Ticket& ticket, const ask::Submit& submission);
+  Answer find(const JobKey& key) const;
+  void withdraw(const Ticket& ticket, JobId id);
+  void cancel(const Ticket& ticket, JobId id);
+  void erase(const Ticket& ticket, const ask::Delete& question);
   std::optional<Answer> judge_submission(const Supervisor& job, Duration waited);
   bool have_holders_confirmed(JobId id, const Census& census);
   std::optional<Answer> judge_cancellation(JobId id, Duration waited) const;
@@ -58,17 +64,16 @@ class Desk {
   bool awaits_distant_note(const Question& question) const;
   std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
   std::optional<Answer> judge_departure(const Ticket& ticket, const ask::Drained& question) const;
+  bool is_erased(JobId id) const;
+
+  // In desk_reports.cpp.
+  Error deny(JobId id) const;  // that there is such a job
+  JobStatus status_of(const Supervisor& job, const Census& census) const;
   Locations locate_chunks(const Supervisor& job, const ask::Locate& question) const;
   Locations locate_seeds(const ask::Locate& question) const;
-  bool is_erased(JobId id) const;
   job::ClusterShape shape() const;
   std::string name_lost_jobs() const;  // empty if there are none
   ClusterStatus cluster(JobId first_job) const;
-
-  JobStatus status_of(const Supervisor& job, const Census& census) const;
-
-  void wait(const Ticket& ticket, Question question);
-  void reply(const Ticket& ticket, Answer answer, bool confirmed = true, bool advancing = false);
 
   platform::Platform platform_;
   Links& links_;
