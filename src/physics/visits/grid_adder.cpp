@@ -23,8 +23,9 @@ GridAdder::GridAdder(const job::Job& job, Runner& runner) : job_(job), runner_(r
   picks_.reserve(3 * job.grids.size());  // so that none moves
   for (const job::Grid& grid : job.grids) {
     if (grid.samples) break;  // they come last
+    const bool is_airs_height = grid.vertical == "height" && !job.physics.builtin.empty();
     grids_.push_back({grid, sums::Binner(job, grids_.size(), set_), pick_named(grid.weight),
-                      pick_named(grid.vertical), pick_named(grid.class_column),
+                      is_airs_height ? nullptr : pick_named(grid.vertical), pick_named(grid.class_column),
                       job::is_layered_by_z(job, grid), job::counting_edges(job, grid)});
     needs_heights_ |= !grid.vertical.empty() && !grids_.back().verticals;
     needs_densities_ |= grid.air_sum != AirSum::none;
