@@ -14,6 +14,8 @@ namespace {
 using field::beyond;
 using AirSum = job::Grid::AirSum;
 
+constexpr double low_top_max = 6000;  // metres; hardly any particle is surely above more
+
 #define TW_VECTOR_LOOPS "physics/visits/grid_adder_loops.hpp"
 #include "base/vectors/for_each_set.hpp"
 
@@ -27,8 +29,10 @@ GridAdder::GridAdder(const job::Job& job, Runner& runner) : job_(job), runner_(r
     grids_.push_back({grid, sums::Binner(job, grids_.size(), set_), pick_named(grid.weight),
                       is_airs_height ? nullptr : pick_named(grid.vertical), pick_named(grid.class_column),
                       job::is_layered_by_z(job, grid), job::counting_edges(job, grid)});
-    needs_heights_ |= !grid.vertical.empty() && !grids_.back().verticals;
-    needs_densities_ |= grid.air_sum != AirSum::none;
+    const bool by_heights = grids_.back().is_by_heights(), has_air = grid.air_sum != AirSum::none;
+    needs_heights_ |= by_heights, needs_densities_ |= has_air;
+    needs_densities_aloft_ |= has_air && !by_heights;
+    if (by_heights) tops_.fill(std::max(tops_[0], grids_.back().layers.back()));
   }
 }
 
@@ -50,20 +54,23 @@ Result<> GridAdder::add_to_all(const Bunch& bunch, LaneMask lanes, LaneMask left
   if (needs_heights_ || needs_densities_) {
     TW_TRY(runner_.read([&](field::Sampler& sampler) {
       const field::Air air(job_.field, sampler);
-      const auto finish = [&](Lanes<double>& values, auto sample) {
-        for (LaneMask rest = lanes & beyond(set_, values, std::numeric_limits<double>::max()); rest != 0;
+      field::AirLanes& at_once = runner_.air_lanes();
+      const auto finish = [&](LaneMask asked, Lanes<double>& values, auto sample) {
+        for (LaneMask rest = asked & beyond(set_, values, std::numeric_limits<double>::max()); rest != 0;
              rest &= rest - 1) {
           const int lane = std::countr_zero(rest);
           values[lane] = (air.*sample)(lane_of(bunch.position, lane), bunch.time[lane]);
         }
       };
-      if (needs_heights_) {
-        runner_.air_lanes().heights(lanes, bunch.position, bunch.time, heights_);
-        finish(heights_, &field::Air::height);
+      if (needs_heights_ && tops_[0] <= low_top_max)
+        aloft_ = at_once.surely_above(lanes, bunch.position, bunch.time, tops_);
+      if (const LaneMask asked = with_heights(lanes); asked != 0) {
+        at_once.heights(asked, bunch.position, bunch.time, heights_);
+        finish(asked, heights_, &field::Air::height);
       }
-      if (needs_densities_) {
-        runner_.air_lanes().densities(lanes, bunch.position, bunch.time, densities_);
-        finish(densities_, &field::Air::density);
+      if (const LaneMask asked = with_densities(lanes); asked != 0) {
+        at_once.densities(asked, bunch.position, bunch.time, densities_);
+        finish(asked, densities_, &field::Air::density);
       }
     }));
   }
@@ -126,8 +133,9 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, const
   const Lanes<double>& z = plan.is_by_z || grid.vertical.empty() ? own_z
                            : plan.verticals                      ? *plan.verticals
                                                                  : heights_;
+  const LaneMask aloft = plan.is_by_heights() ? aloft_ : 0;
   if (!grid.vertical.empty()) {
-    const LaneMask unknown = lanes & beyond(set_, z, std::numeric_limits<double>::max());
+    const LaneMask unknown = lanes & ~aloft & beyond(set_, z, std::numeric_limits<double>::max());
     if (unknown != 0 && grid.vertical != "height")
       return refuse(unknown, z, grid.vertical, "it must be finite");
     if (unknown != 0) TW_TRY(check_heightless(plan, bunch, unknown));
@@ -140,6 +148,7 @@ Result<> GridAdder::add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, const
           plan.classes ? lanes & TW_IN_VECTORS(set_, without_class(*plan.classes, grid.classes)) : 0)
     return refuse(wrong, *plan.classes, grid.class_column,
                   fmt::format("a class must be a whole number from 0 to {}", grid.classes - 1));
+  if (lanes &= ~aloft; lanes == 0) return {};
 
   const bool has_air = grid.air_sum != AirSum::none;
   const sums::Terms terms{bunch.position[0],

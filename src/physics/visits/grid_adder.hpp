@@ -20,7 +20,7 @@ class GridAdder {
     if (lanes == 0) return {};
     if (!grids_.empty()) TW_TRY(add_to_all(bunch, lanes, left & lanes));
     return samples_.add(bunch, lanes,
-                        {needs_heights_ ? &heights_ : nullptr, needs_densities_ ? &densities_ : nullptr});
+                        {heights_, densities_, with_heights(lanes), with_densities(lanes)});
   }
   void take(sums::Entries& into) {
     sums_.take(into);
@@ -34,7 +34,14 @@ class GridAdder {
     const Lanes<double>*weights, *verticals, *classes;  // among the picks, or null
     bool is_by_z;
     std::vector<double> layers;  // job::counting_edges()
+
+    bool is_by_heights() const { return grid.vertical == "height" && !verticals; }  // the air's
   };
+
+  LaneMask with_heights(LaneMask lanes) const { return needs_heights_ ? lanes & ~aloft_ : 0; }
+  LaneMask with_densities(LaneMask lanes) const {
+    return needs_densities_aloft_ ? lanes : needs_densities_ ? lanes & ~aloft_ : 0;
+  }
 
   const Lanes<double>* pick_named(std::string_view name);
   Result<> add_to_all(const Bunch& bunch, LaneMask lanes, LaneMask left);
@@ -49,6 +56,9 @@ class GridAdder {
   std::vector<detail::Pick> picks_;
   std::vector<Plan> grids_;
   bool needs_position_ = false, needs_heights_ = false, needs_densities_ = false;
+  bool needs_densities_aloft_ = false;
+  LaneMask aloft_ = 0;                // at this step: surely above every grid by the air's heights
+  alignas(64) Lanes<double> tops_{};  // of the highest of those, in each lane
   alignas(64) Lanes<double> heights_{}, densities_{}, air_weights_{}, within_walls_{};
 };
 

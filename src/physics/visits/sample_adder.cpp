@@ -42,7 +42,7 @@ Result<> SampleAdder::read(const Bunch& bunch, LaneMask lanes, auto at_once, aut
   });
 }
 
-Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes, Known known) {
+Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes, const Known& known) {
   if (plans_.empty()) {
     std::vector<Plan> plans;
     for (std::uint32_t nth = 0; nth < job_.grids.size(); ++nth) {
@@ -55,7 +55,8 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes, Known known
     }
     plans_ = std::move(plans);
   }
-  heights_.begin(lanes, known.heights), densities_.begin(lanes, known.densities);
+  heights_.begin(known.with_heights, known.heights);
+  densities_.begin(known.with_densities, known.densities);
   pressures_.known = grounds_.known = 0;
   for (Plan& plan : plans_) {
     const job::SampleFinder& finder = *plan.finder;
@@ -64,7 +65,7 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes, Known known
     LaneMask near = finder.near(runner_.set(), lanes, particles, marks);
     // Most particles near a station are far above it, which takes less to find out than whether they are over
     // it.
-    if ((known.heights ? near != 0 : std::popcount(near) >= near_lanes_min) && std::isfinite(finder.top())) {
+    if (near != 0 && ((near & ~heights_.known) == 0 || std::popcount(near) >= near_lanes_min) && std::isfinite(finder.top())) {
       TW_TRY(read(bunch, near, &field::AirLanes::heights, &field::Air::height, heights_));
       for (int lane = 0; lane < bunch.size; ++lane)
         near &= ~(LaneMask{heights_[lane] >= finder.top()} << lane);

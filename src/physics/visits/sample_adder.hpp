@@ -15,11 +15,12 @@ class SampleAdder {
   SampleAdder(const job::Job& job, Runner& runner) : job_(job), runner_(runner) {}
 
   void begin(std::uint32_t member);
-  // What the grids have already read for these lanes, or null.
+  // What the grids have already read, and for which lanes.
   struct Known {
-    const Lanes<double>*heights, *densities;
+    const Lanes<double>&heights, &densities;
+    LaneMask with_heights, with_densities;
   };
-  Result<> add(const Bunch& bunch, LaneMask lanes, Known known) {
+  Result<> add(const Bunch& bunch, LaneMask lanes, const Known& known) {
     return has_samples_ ? add_to_all(bunch, lanes, known) : Result<>();
   }
   void take(sums::Entries& into);
@@ -38,14 +39,13 @@ class SampleAdder {
     alignas(64) Lanes<double> by_lane{};
     LaneMask known = 0;
 
-    void begin(LaneMask lanes, const Lanes<double>* given) {
-      known = given ? lanes : 0;
-      if (given) by_lane = *given;
+    void begin(LaneMask lanes, const Lanes<double>& given) {
+      if (known = lanes; known != 0) by_lane = given;
     }
     double operator[](int lane) const { return by_lane[lane]; }
   };
 
-  Result<> add_to_all(const Bunch& bunch, LaneMask lanes, Known known);
+  Result<> add_to_all(const Bunch& bunch, LaneMask lanes, const Known& known);
   Result<> add_hits(Plan& plan, const Bunch& bunch);
   Result<> read_air(const job::Samples& samples, const Bunch& bunch);
   Result<> read(const Bunch& bunch, LaneMask lanes, auto at_once, auto alone, Values& values);
