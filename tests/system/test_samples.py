@@ -92,6 +92,33 @@ def test_samples_are_what_the_trajectories_give() -> None:
             assert found.mixing_ratio.values[source, nth] == pytest.approx(terms.sum(), abs=1e-4 * np.abs(terms).sum())
 
 
+@pytest.mark.parametrize("has_levels", [False, True])
+def test_a_low_map_has_the_bits_of_the_definition_and_changes_no_sample(has_levels: bool) -> None:
+    """Batches pass over particles far above a map by height, though a station or another map may want them."""
+    cloud(600).to_csv("seeds.csv", index=False)
+    observations().filter(["lon", "lat", "height", "time"]).to_csv("rows.csv", index=False)
+    cells = {"x": [-180, 180, 4], "y": [-90, 90, 3], "weight": "mass", "every": "2h"}
+    low = cells | {"name": "low", "vertical": "height", "z": [0, 100, 600]}
+    grids = [low, cells | {"name": "levels", "z": [5e4, 9e4, 1e5]}][: 1 + has_levels]
+
+    def values_of(name: str, grids: list[dict[str, Any]], *flags: str) -> Any:
+        job = {
+            "field": FIELD,
+            "time": {"start": pd.Timestamp(START, tz="UTC").to_pydatetime(), "runtime": "12h", "step": "30min"},
+            "particles": {"file": "seeds.csv"},
+            "physics": {"name": "atmosphere"},
+            "sample": [KEYS | {"name": "seen", "file": "rows.csv", "depth": 400}],
+        }
+        Path("job.toml").write_text(tomli_w.dumps(job | ({"grid": grids} if grids else {})))
+        tidewright("reference", "job.toml", "--grid", name, "-o", "out.nc", "--overwrite", *flags)
+        return xr.load_dataset("out.nc")["mixing_ratio" if name == "seen" else name].values
+
+    for name in ["seen", *(grid["name"] for grid in grids)]:
+        wanted = values_of(name, [] if name == "seen" else grids)
+        assert np.nansum(np.abs(wanted)) > 0
+        np.testing.assert_array_equal(values_of(name, grids, "--fast"), wanted)
+
+
 def test_air_that_is_well_mixed_gives_its_ratio_over_any_ground() -> None:
     data = air(np.arange(0.0, 21), np.arange(-10.0, 11)).assign(u=lambda each: (0 * each.u).assign_attrs(units="m/s"))
     data = data.assign_coords(lev=data.lev.copy(data=[1e5, 85000, 50000, 1]))

@@ -19,8 +19,7 @@ class GridAdder {
   Result<> add(const Bunch& bunch, LaneMask lanes, LaneMask left = 0) {
     if (lanes == 0) return {};
     if (!grids_.empty()) TW_TRY(add_to_all(bunch, lanes, left & lanes));
-    return samples_.add(bunch, lanes,
-                        {heights_, densities_, with_heights(lanes), with_densities(lanes)});
+    return samples_.add(bunch, lanes, {heights_, densities_, with_heights(lanes), with_densities(lanes)});
   }
   void take(sums::Entries& into) {
     sums_.take(into);

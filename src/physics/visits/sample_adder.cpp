@@ -65,7 +65,8 @@ Result<> SampleAdder::add_to_all(const Bunch& bunch, LaneMask lanes, const Known
     LaneMask near = finder.near(runner_.set(), lanes, particles, marks);
     // Most particles near a station are far above it, which takes less to find out than whether they are over
     // it.
-    if (near != 0 && ((near & ~heights_.known) == 0 || std::popcount(near) >= near_lanes_min) && std::isfinite(finder.top())) {
+    if (near != 0 && ((near & ~heights_.known) == 0 || std::popcount(near) >= near_lanes_min) &&
+        std::isfinite(finder.top())) {
       TW_TRY(read(bunch, near, &field::AirLanes::heights, &field::Air::height, heights_));
       for (int lane = 0; lane < bunch.size; ++lane)
         near &= ~(LaneMask{heights_[lane] >= finder.top()} << lane);
