@@ -21,13 +21,17 @@ def tidewright(*arguments, **how):
     return done.stdout
 
 
-def cpu_s(pid):
-    ticks = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
-    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
-
-
 def children_of(pid):
     return [child for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
+
+
+def cpu_s(pid):
+    """Its own, and that of its workers and helpers, living or not. A process that has ended has none."""
+    try:
+        ticks = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:15]
+        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK") + sum(map(cpu_s, children_of(pid)))
+    except OSError:  # it has ended, or one of its threads has
+        return cpu_s(pid) if Path(f"/proc/{pid}").exists() else 0
 
 
 def memory_kib(pid, kind):
@@ -70,6 +74,9 @@ class Cluster:
 
     def pid(self, node):
         return int((self.folder / f"nodes/{node}/pid").read_text())
+
+    def cpu_s(self):
+        return sum(cpu_s(self.pid(node)) for node in range(self.nodes))
 
     def trace(self, job, by_leg=False):
         """Returns the seconds from before `submit` to the end of `wait`."""
@@ -172,7 +179,7 @@ class Cluster:
         self.sample()
 
     def usage(self):
-        """What the operating system has counted for the nodes that are alive. Memory includes their children's."""
+        """What the operating system has counted for the nodes that are alive. It includes their children."""
         peak_kib = used_s = 0
         for node in range(self.nodes):
             with contextlib.suppress(OSError, KeyError):
