@@ -38,7 +38,7 @@ Fibers, which would batch any read, were not built: a switch costs about what a 
 
 ## Measurements
 
-`bench/kernel/steps`, in processor ns a step, on a Zen 5 virtual machine with a load of 40 to 150 on 32 cores. [The manual](../docs/performance.md#a-step) has the whole table.
+`bench/kernel/steps`, in processor ns a step, on a Zen 5 virtual machine with a load of 40 to 150 on 32 cores. [The later figures](figures-of-0.11.0-to-0.15.0.md#a-step) have the whole table.
 The same run moved by a third from minute to minute, so each change is given beside the rival that ran next to it. Compare only within a row.
 
 | Change | Case | Before | After |

@@ -61,7 +61,7 @@ The third row took 42.5 s for 300 hours, and the first 41.2. We kept settings be
 
 ## 4. What are the figures of c99a0038, beside 0.8.0?
 
-[Performance](../docs/performance.md) has them, with checked answers. A pause added 3.3 s to the median of 16.6, a power loss 4.8, and a lost zone a fifth. Each is one run, and runs with no fault differ by 4.4 s.
+[The figures of 0.11.0](figures-of-0.11.0-to-0.15.0.md) have them, with checked answers. A pause added 3.3 s to the median of 16.6, a power loss 4.8, and a lost zone a fifth. Each is one run, and runs with no fault differ by 4.4 s.
 
 | `member`, a mean node | Used in 16.6 s | It would allow, at the rates of earlier clusters |
 |---|---|---|
