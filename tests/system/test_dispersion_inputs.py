@@ -67,6 +67,18 @@ def test_no_key_gives_one_sign_to_files_that_declare_both(tmp_path):
         assert "upward in some files" in tidewright("reference", job, expect=2).stderr
 
 
+def test_a_key_that_contradicts_the_files_is_warned_of(tmp_path):
+    """It may have been left in from a job on other files, or the files may have been edited."""
+    for word, warnings in (("up", 0), ("down", 1)):
+        job = heated(tmp_path, "heat", (256, "W m-2", UPWARD), positive={"heat": word})
+        assert tidewright("reference", job).stderr.count("overrules the files") == warnings
+    ds = air([0, 1, 2, 3], tp=([0, 1, 2, 3], "mm", {"cell_methods": "time: sum"}))
+    for begins, warnings in (([0.0, 0, 1, 2], 0), ([0.0, 0, 0, 0], 1)):
+        ds["time_bnds"] = (("time", "two"), np.column_stack([begins, ds.time]))
+        job = rained(tmp_path, ds, periods={"tp": "1h"})
+        assert tidewright("reference", job).stderr.count("overrules the files") == warnings
+
+
 def test_joules_that_pass_for_watts_fail_the_job(tmp_path):
     assert (
         "outside -5000 to 5000"
@@ -114,6 +126,13 @@ def test_a_sums_bounds_give_its_period(tmp_path):
     assert millimetres(rained(tmp_path, ds)) == pytest.approx([0, 2, 1], abs=1e-5)
     ds["time_bnds"] = ds.time_bnds + 1
     assert "date it by the period's end" in tidewright("reference", rained(tmp_path, ds), expect=2).stderr
+
+
+def test_a_forecasts_first_sum_may_be_over_no_time(tmp_path):
+    ds = air([0, 1, 2, 3], tp=([0, 1, 3, 4], "mm", {"cell_methods": "time: sum"}))
+    ds["time_bnds"] = (("time", "two"), np.column_stack([[0, 0, 0, 2], ds.time]))
+    assert millimetres(rained(tmp_path, ds)) == pytest.approx([1, 2, 4], abs=1e-5)
+    assert "began anew" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=2).stderr
 
 
 def test_a_field_that_is_cut_to_the_run_keeps_each_snapshots_period(tmp_path):

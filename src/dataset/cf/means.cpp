@@ -198,15 +198,16 @@ Result<std::vector<double>> pairs_in(const Variable& variable, const Array& boun
   return pairs;
 }
 
-Result<Times> read_labels_and_bounds(const Variable& variable) {
+Result<Times> read_labels_and_bounds(const Variable& variable, bool may_be_empty) {
   const Array& dates = *time_coordinate(variable);
   Result<Times> times = read_times(variable, /*as_labelled=*/true);
   const Array* bounds = bounds_of(variable, dates);
   if (!times || !bounds) return times;
   Result<std::vector<Times::Bounds>> periods = read_periods(variable, dates, *bounds, *times);
   TW_TRY(periods);
-  const auto encloses = [slack_s = 1 + times->rounding_s](const Times::Bounds& period, double label) {
-    return period.begin - slack_s <= label && label <= period.end + slack_s && period.begin < period.end &&
+  const auto encloses = [&, slack_s = 1 + times->rounding_s](const Times::Bounds& period, double label) {
+    return period.begin - slack_s <= label && label <= period.end + slack_s &&
+           (period.begin < period.end || may_be_empty) &&
            std::abs(period.begin) + std::abs(period.end) < seconds_max;
   };
   if (!std::ranges::equal(*periods, times->seconds, encloses))

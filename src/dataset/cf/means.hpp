@@ -15,7 +15,7 @@ Result<std::vector<double>> pairs_in(const Variable& variable, const Array& boun
 
 // The times as they are labelled, with any bounds as their `means`, whether or not it says that it is a mean.
 // There must be a time_coordinate().
-Result<Times> read_labels_and_bounds(const Variable& variable);
+Result<Times> read_labels_and_bounds(const Variable& variable, bool may_be_empty = false);
 
 // `times` were read from `dates`. If the variable is a mean with bounds, this adds those, and moves labels
 // that are an end of their period to its middle. It refuses labels that are neither that nor the middle.

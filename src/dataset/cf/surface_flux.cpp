@@ -72,7 +72,8 @@ std::vector<double> periods_of(const Variable& variable, const Times& times) {
   const std::string methods = boost::erase_all_copy(array.text("cell_methods"), " ");
   if (!dates || !(has_any_of(methods, {"time:sum"}) || boost::contains(methods, dates->name + ":sum")))
     return {};
-  const Result<Times> bounded = read_labels_and_bounds(variable);
+  // A forecast's first sum is over no time.
+  const Result<Times> bounded = read_labels_and_bounds(variable, /*may_be_empty=*/true);
   if (!bounded || bounded->means.size() != unknown.size()) return unknown;
   std::vector<double> periods;
   for (std::size_t t = 0; t < unknown.size(); ++t) {
