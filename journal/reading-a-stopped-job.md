@@ -28,4 +28,4 @@
 
 ## What stays
 
-Without a coordinator, nobody counts what is missing, so holders that are away give no warning. Nor does `export --parallel` give it, though its nodes wait as any reader does. `status` shows the missing chunks.
+Without a coordinator, nobody counts what is missing, so holders that are away give no warning.
