@@ -683,7 +683,7 @@ Worst class first. Each entry names its test in full.
 | [second-02](bug-second-02-a-bystanders-hung-disk-holds-up-drain.md) | a hung disk on another node holds it up for minutes | hang or crash | `sim/stories/bystanders_test.cpp` | fixed |
 | [seventh-05](bug-seventh-05-a-node-takes-its-dead-predecessor-for-a-namesake.md) | a node takes its dead predecessor for a namesake, and exits | hang or crash | `unit/control/membership_test.cpp` | fixed |
 | [silent-end](bug-silent-end.md) | a coordinator ended without a word as it woke from a pause | hang or crash | `system/test_last_words.py` | open |
-| [unjoined-node](bug-unjoined-node.md) | a node was let in by a new etcd's coordinator, and never joined | hang or crash | none | open |
+| [unjoined-node](bug-unjoined-node.md) | a node was let in by a new etcd's coordinator, and never joined | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [sim-02](bug-sim-02-a-restarting-coordinator-keeps-the-lead.md) | a restarting coordinator kept the lead, and nothing ran | hang or crash | `sim/stories/restless_test.cpp` | fixed |
 | [sim-03](bug-sim-03-a-node-that-never-reports-stays-present.md) | a node that kept dying before its first report stayed present | hang or crash | `sim/stories/restless_test.cpp` | fixed |
 | [stall-01](bug-stall-01-jobs-awaiting-a-third-copy-block-the-queue.md) | eight jobs that await a third copy block the queue | hang or crash | `unit/control/places_test.cpp` | fixed |

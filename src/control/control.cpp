@@ -142,10 +142,11 @@ class Control::Parts final : public platform::Network::Receiver {
     // To watch the vigil deposes nobody who keeps it. So where beats are long, that begins before any detour.
     const bool is_overdue =
         now - acknowledged_at_ > std::max<Duration>(1250ms, pace.beat() * 5 / 4) + pace.slack / 2;
-    // A coordinator that has heard of a later one must find out which of them is void.
-    const bool discontented = coordinator_
-                                  ? heard_.epoch > lead_epoch_
-                                  : unheard || is_overdue || beat_.yielding || refuses(lead_address_);
+    // A coordinator that has heard of a later one, or of another with its epoch, must find out which is void.
+    const bool has_rival =
+        heard_.epoch > lead_epoch_ || heard_.clashes_with({lead_epoch_, self_.incarnation});
+    const bool discontented =
+        coordinator_ ? has_rival : unheard || is_overdue || beat_.yielding || refuses(lead_address_);
     if (store_.is_checked()) election_->note_disk_checked();
     election_->tick(discontented, pace, is_dead ? 0s : strain_.value());
   }

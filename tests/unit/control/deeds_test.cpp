@@ -60,6 +60,26 @@ TEST(Deeds, NodesThatStayUpGiveANewOrOlderRegistryAllThatItLacks) {
   }
 }
 
+// A coordinator of the lost registry may still be calling, and epochs come again.
+TEST(Deeds, ANodeJoinsThoughItHeardItsEpochFromAnotherAsItTookTheLead) {
+  Cluster cluster(1);
+  platform::Network& old = cluster.world.add_machine("old:1").start_client().network;
+  cut_power(cluster);
+  cluster.world.registry.go_back_to({});
+  bool has_called = false;
+  cluster.world.registry.on_commit = [&](const auto& transaction) {
+    const auto takes_lead = [](const auto& put) { return put.first == keys::lead; };
+    if (std::ranges::none_of(transaction.put, takes_lead) || std::exchange(has_called, true)) return;
+    Pulse pulse;
+    pulse.beat.epoch = cluster.world.registry.backup().revision;
+    pulse.beat.coordinator = 7;
+    old.send(old.peer(cluster.nodes[0].machine->address), platform::Channel::control, encode(pulse));
+  };
+  start_the_stopped(cluster);
+  EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 60s));
+  EXPECT_TRUE(has_called);
+}
+
 TEST(Deeds, AnOldDiskDoesNotBringBackADeletedJob) {
   Cluster cluster(3);
   finish(cluster, 1);
