@@ -122,8 +122,9 @@ void fill_empty_copies(const Bricks& bricks, BrickIndex brick, std::uint32_t var
 
 }  // namespace
 
-Slabs::Slabs(const Description& field, SlabKey any)
+[[gnu::flatten]] Slabs::Slabs(const Description& field, SlabKey any)
     : field_(field), key_(any), stretch_(field.files.stretch(any.member, any.variable, any.snapshot)) {
+#pragma GCC unroll 3
   for (int a = 0; a < 3; ++a) counts_[a] = division(a).count();
   if (field.variables[any.variable].on_surface) counts_[2] = 1;
 }
@@ -135,11 +136,11 @@ Index Slabs::place_of(std::uint32_t slab) const {
 }
 
 Division Slabs::division(int axis) const {
-  return {length(field_, key_.variable, axis), layout().slab[axis], layout().seams.value_or(Index{})[axis],
+  return {length(field_, key_.variable, axis), layout().slab[axis], layout().seams ? (*layout().seams)[axis] : 0,
           field_.axes[axis].reversed};
 }
 
-Box Slabs::box(std::uint32_t slab) const {
+[[gnu::flatten]] Box Slabs::box(std::uint32_t slab) const {
   const Index place = place_of(slab);
   Box box{.size = {1, 1, 1}};
   for (int a = 0; a < (field_.variables[key_.variable].on_surface ? 2 : 3); ++a) {
