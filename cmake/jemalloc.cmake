@@ -1,5 +1,5 @@
 # jemalloc, as one object in which only the functions that src/base/heap.cpp calls can be seen, with a prefix.
-# Debian's archive would replace malloc itself, and start up in every process. That file also maps its memory.
+# Debian's archive would replace malloc itself, and start up in every process.
 find_library(JEMALLOC_ARCHIVE libjemalloc_pic.a REQUIRED)
 
 function(link_jemalloc target)
@@ -10,8 +10,7 @@ function(link_jemalloc target)
   add_custom_command(
     OUTPUT ${object}
     COMMAND ${CMAKE_LINKER} -r --undefined mallctl ${JEMALLOC_ARCHIVE} -o ${object}
-    COMMAND ${CMAKE_OBJCOPY} ${renaming} --redefine-sym mmap=jemalloc_mmap
-            --remove-section .init_array ${object}
+    COMMAND ${CMAKE_OBJCOPY} ${renaming} --remove-section .init_array ${object}
     DEPENDS ${JEMALLOC_ARCHIVE}
     VERBATIM)
   target_sources(${target} PRIVATE ${object})

@@ -1,14 +1,9 @@
 #include "base/heap.hpp"
 
 #include <malloc.h>
-#include <sys/mman.h>
 
-#include <array>
-#include <atomic>
 #include <cstdlib>
-#include <mutex>
 #include <new>
-#include <span>
 #include <string>
 
 #ifdef TIDEWRIGHT_JEMALLOC
@@ -29,23 +24,6 @@ const char* jemalloc_malloc_conf = "narenas:4,tcache_max:8192,oversize_threshold
 namespace {
 constexpr unsigned arenas = 4;  // as above
 bool uses_jemalloc = false;
-
-// jemalloc never unmaps these, and each is larger than its arena's last, so they are few.
-constexpr std::size_t region_bytes_min = 8 << 20;
-constinit std::array<std::span<std::byte>, 512> regions;
-constinit std::size_t region_count = 0;
-constinit std::mutex regions_mutex;
-constinit std::atomic<bool> has_huge_pages = false;
-}
-
-extern "C" void* jemalloc_mmap(void* at, std::size_t bytes, int protection, int flags, int file, off_t offset) {
-  void* const mapped = ::mmap(at, bytes, protection, flags, file, offset);
-  if (mapped == MAP_FAILED || at != nullptr || bytes < region_bytes_min) return mapped;
-  const std::lock_guard lock(regions_mutex);
-  if (region_count == regions.size()) return mapped;
-  regions[region_count++] = {static_cast<std::byte*>(mapped), bytes};
-  if (has_huge_pages) ::madvise(mapped, bytes, MADV_HUGEPAGE);
-  return mapped;
 }  // namespace
 
 // The standard library's other forms call these, except those with an alignment, which keep to glibc.
@@ -74,15 +52,6 @@ void tidewright::keep_free_pages() {
   }
 }
 
-void tidewright::set_huge_pages(bool are_wanted) {
-  const std::lock_guard lock(regions_mutex);
-  if (!uses_jemalloc || has_huge_pages.exchange(are_wanted) == are_wanted) return;
-  for (const std::span<std::byte> region : std::span(regions).first(region_count))
-    ::madvise(region.data(), region.size(), are_wanted ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-}
-
-bool tidewright::wants_huge_pages() { return has_huge_pages; }
-
 void tidewright::trim_heaps() {
   if (uses_jemalloc) jemalloc_mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // 4096 means all
   ::malloc_trim(0);
@@ -92,8 +61,6 @@ void tidewright::trim_heaps() {
 
 void tidewright::use_jemalloc() {}
 void tidewright::keep_free_pages() {}
-void tidewright::set_huge_pages(bool) {}
-bool tidewright::wants_huge_pages() { return false; }
 void tidewright::trim_heaps() {}
 
 #endif

@@ -12,11 +12,6 @@ void use_jemalloc();
 // however many lie together. A node frees a leg's worth at once, and soon needs as much again.
 void keep_free_pages();
 
-// Whether a large heap takes its fresh memory in huge pages. They spare a node a tenth of its time, but may be
-// dear to touch first, so a short job is better off without (journal/beside-the-steps.md).
-void set_huge_pages(bool are_wanted);
-bool wants_huge_pages();
-
 // Gives the free pages of both heaps back to the system.
 void trim_heaps();
 

@@ -60,7 +60,6 @@ float* Pages::take_fresh(std::size_t bytes) {
     const std::size_t size = std::max(bytes, reserve_bytes);
     void* pages = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (pages == MAP_FAILED) throw std::bad_alloc();
-    if (wants_huge_pages()) ::madvise(pages, size, MADV_HUGEPAGE);
     reserve = {static_cast<float*>(pages), Unmap{size}};
   }
   const std::size_t left = reserve.get_deleter().bytes - bytes;

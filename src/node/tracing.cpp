@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/at_work.hpp"
-#include "base/heap.hpp"
 
 namespace tidewright::node {
 namespace {
@@ -25,13 +24,6 @@ constexpr std::size_t small_job_bytes = 4 * MiB, waiting_bytes_spare = 8 * MiB;
 std::size_t memory_for_field(const Settings& settings) {
   const std::size_t for_threads = (settings.threads - 1U) * (4 * MiB);
   return settings.field_memory_bytes - std::min(for_threads, settings.field_memory_bytes / 16);
-}
-
-// The heap grows with a node's particles, and what huge pages gain with each particle's records.
-bool repays_huge_pages(const job::Job& job, std::size_t nodes, std::size_t particle_memory_bytes) {
-  constexpr std::size_t particles_min = 100'000, records_min = 96, memory_bytes_min = 512 * MiB;
-  return particle_memory_bytes >= memory_bytes_min && job.trajectories_at_once() >= nodes * particles_min &&
-         job.timeline.steps / job.timeline.record_every >= records_min;
 }
 
 bool sweeps(const Traversal* job) { return job != nullptr && job->scheduler().sweeps(); }
@@ -88,8 +80,7 @@ void Tracing::start(JobId id, job::SharedJob job) {
           .particles = job->trajectories_at_once(),
           .frames_before = platform_.network.frames_sent(),
           .bytes_before = platform_.network.bytes_sent(),
-          .priority = job->priority,
-          .repays_huge_pages = repays_huge_pages(*job, view_->members.size(), settings_.particle_memory_bytes)};
+          .priority = job->priority};
   if (!runs_.empty())
     run.served =
         std::ranges::min_element(runs_, {}, [](auto& each) { return each.second.served; })->second.served;
@@ -211,7 +202,6 @@ void Tracing::note_waits() {
 }
 
 void Tracing::share_out() {
-  set_huge_pages(std::ranges::any_of(runs_, [](const auto& run) { return run.second.repays_huge_pages; }));
   std::vector<std::int32_t> priorities;
   priorities.reserve(runs_.size());
   for (const auto& [id, run] : runs_) priorities.push_back(run.priority);

@@ -43,7 +43,6 @@ class Tracing final : public control::Tracer {
     std::uint64_t particles = 0;
     std::uint64_t frames_before = 0, bytes_before = 0;
     std::int32_t priority = 0;
-    bool repays_huge_pages = false;
     JobShare share;
     platform::Duration served{};  // weighted by its share
     std::string printed;          // by the physics
