@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr platform::Duration stand_by_period = 25ms;
 constexpr platform::Duration long_task = 200ms;
+constexpr platform::Duration turn_put_off_max = 3ms;
 constexpr platform::Duration idle_before_trimming = 3s;
 
 }  // namespace
@@ -115,9 +116,15 @@ void Threads::call_a_spare(TaskPointer task) {
   spare_called_.notify_one();
 }
 
+// A turn begins on cold caches, so one that takes back several tasks costs little more than one for each.
+bool Threads::may_put_off_turn() const {
+  return ready_.size() > count_ / 2 && finished_.size() < count_ / 2 && waiting_ == 0 &&
+         clock_.now() - turned_at_ < turn_put_off_max;
+}
+
 Threads::TaskPointer Threads::await_task(Lock& lock) {
   while (!loop_.stopped()) {
-    if (!baton_taken_) {
+    if (!baton_taken_ && !may_put_off_turn()) {
       take_baton();
       // It keeps the baton while there is more to do, since the loop's data is now in this core's cache.
       for (serve(lock); (ready_.empty() || !finished_.empty()) && !loop_.stopped(); serve(lock))
@@ -156,6 +163,7 @@ void Threads::serve(Lock& lock) {
   }
   make_ready(lock, count_);
   ++turns_;
+  turned_at_ = began;
   turned_.notify_all();
   node_->account_for_loop(clock_.now() - began);
 }

@@ -46,6 +46,7 @@ class Threads {
   // With the baton: takes back finished tasks, runs the loop, and makes a task ready for each thread.
   void serve(Lock& lock);
   void make_ready(Lock& lock, std::size_t tasks);
+  bool may_put_off_turn() const;
   bool are_all_held() const;  // by long tasks
   // With the baton, if they are: a task of a job that holds none of them, or null.
   TaskPointer task_for_a_spare(Lock& lock);
@@ -69,6 +70,7 @@ class Threads {
   platform::Duration with_baton_{}, baton_taken_at_{};  // in processor time
   bool asleep_in_loop_ = false;
   std::uint64_t turns_ = 0;
+  platform::Instant turned_at_{};
   std::condition_variable idle_;  // a task is ready, or the baton is free
   std::size_t idle_threads_ = 0;  // that wait for it
   bool busy_ = false;             // cleared by the stand-by thread, which then waits for it
