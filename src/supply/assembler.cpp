@@ -19,7 +19,7 @@ std::vector<field::Part> Assembler::begin(const std::shared_ptr<Assembly>& assem
   std::vector<field::Part> parts = run.parts();
   assembly->parts_missing = parts.size();
   if (!may_keep() || !field::can_weave(run.shelf()->bricks, run.first().brick, parts)) return parts;
-  assembly->kept = std::make_shared<KeptParts>(run.first().brick, frame_bytes_);
+  assembly->kept = std::make_shared<KeptParts>(run.first().brick, parts.size(), frame_bytes_);
   keeping_.push_back(assembly);
   if (keeping_.size() + unwoven_.size() <= listed_max_) return parts;
   std::erase_if(keeping_, [](const auto& one) { return one.expired(); });
@@ -47,7 +47,6 @@ void Assembler::take(const std::shared_ptr<Assembly>& assembly, const field::Par
 void Assembler::finish(Assembly& assembly) {
   const BrickRun& run = assembly.run;
   const std::shared_ptr<KeptParts> kept = std::exchange(assembly.kept, nullptr);
-  if (kept) kept->complete(run.shelf()->field());
   field::BrickIndex brick = run.first().brick;
   for (const auto& pin : run.pins()) {
     pin->slot->parts = kept;
