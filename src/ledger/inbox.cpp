@@ -11,8 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A batch and its sorted copy stay in a core's cache, unless shards are so many that each would get little.
-constexpr std::size_t batch_bytes_min = 384 * KiB, batch_bytes_max = 4 * MiB, shard_bytes_wanted = 8 * KiB;
+// Each shard's part of a batch costs an allocation, and a visit by the event loop.
+constexpr std::size_t batch_bytes_min = 384 * KiB, batch_bytes_max = 4 * MiB, shard_bytes_wanted = 32 * KiB;
 constexpr std::size_t bundle_overhead_bytes = 160;
 // The more records a shard takes at once, the fewer cache misses each costs. But a particle that has returned
 // is not stepped while it waits.
