@@ -136,8 +136,8 @@ Index Slabs::place_of(std::uint32_t slab) const {
 }
 
 Division Slabs::division(int axis) const {
-  return {length(field_, key_.variable, axis), layout().slab[axis], layout().seams ? (*layout().seams)[axis] : 0,
-          field_.axes[axis].reversed};
+  return {length(field_, key_.variable, axis), layout().slab[axis],
+          layout().seams ? (*layout().seams)[axis] : 0, field_.axes[axis].reversed};
 }
 
 [[gnu::flatten]] Box Slabs::box(std::uint32_t slab) const {

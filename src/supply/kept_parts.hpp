@@ -19,8 +19,11 @@ class KeptParts {
   using Kept = std::vector<std::pair<field::Part, PartSource>>;
 
   // `all_frame_bytes` counts what it keeps of frames.
-  KeptParts(field::BrickIndex first, std::size_t parts, std::shared_ptr<std::atomic<std::size_t>> all_frame_bytes)
-      : first_(first), all_frame_bytes_(std::move(all_frame_bytes)) { kept_.reserve(parts); }
+  KeptParts(field::BrickIndex first, std::size_t parts,
+            std::shared_ptr<std::atomic<std::size_t>> all_frame_bytes)
+      : first_(first), all_frame_bytes_(std::move(all_frame_bytes)) {
+    kept_.reserve(parts);
+  }
   KeptParts(const KeptParts&) = delete;
   ~KeptParts() { *all_frame_bytes_ -= frame_bytes_; }
 
