@@ -208,4 +208,5 @@ Bugs have [an index of their own](bugs/README.md).
 - [A wind's times, directions, axes and levels come from declarations](declared-meanings.md)
 - [What a neighbour can reach](what-a-neighbour-can-reach.md)
 - [The scripts of earlier bugs, under 0.14.0](earlier-scripts-under-0.14.0.md)
+- [The release checks of 0.16.0](release-checks-of-0.16.0.md)
 - [The stages of `make test` overlap](overlapping-the-test-stages.md)

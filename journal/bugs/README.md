@@ -942,7 +942,7 @@ Worst class first. Each entry names its test in full.
 | [nineteenth-01](bug-nineteenth-01-a-move-takes-the-opening-of-the-file-before.md) | a move takes the opening of FILE.before, and the original refuses its own folders | other promise | `system/test_moving_safely.py` | fixed |
 | [nineteenth-02](bug-nineteenth-02-a-salinity-in-cfs-units-is-refused.md) | a salinity in CF's units is refused | other promise | `system/test_seed_meanings.py` | fixed |
 | [nineteenth-06](bug-nineteenth-06-an-unused-file-before-hides-the-deletions.md) | an unused FILE.before hides the deletions from a move | other promise | `system/test_moving_safely.py` | fixed |
-| [twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md) | the fingerprint fetches a wind eight times over | other promise | `bugs/twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.py` | fixed |
+| [twentieth-03](bug-twentieth-03-the-fingerprint-fetches-a-wind-eight-times-over.md) | the fingerprint fetches a wind eight times over | other promise | `system/test_pins.py` | fixed |
 | [twentieth-04](bug-twentieth-04-hiding-a-login-cuts-the-exports-job-file.md) | hiding a login cuts the export's job file | other promise | `system/test_credentials_stay.py` | fixed |
 | [filer-04](bug-filer-04-degrees-a-day-are-refused-for-kelvins-a-day.md) | `degC/day` is refused for `K/day` | other promise | `system/test_starting_units.py` | fixed |
 | [filer-05](bug-filer-05-one-node-without-the-tables-of-grib-2-fails-a-job.md) | one node without the tables of GRIB 2 fails a job | other promise | `system/test_doubtful_winds.py` | fixed |

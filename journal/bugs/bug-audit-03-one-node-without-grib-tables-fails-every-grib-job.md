@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_doubtful_winds.py`, `test_a_machine_without_grib_tables_does_not_blame_the_file`; `tests/bugs/audit-03-one-node-without-grib-tables-fails-every-grib-job.py`
+- Test: `tests/system/test_doubtful_winds.py`, `test_a_machine_without_grib_tables_does_not_blame_the_file` and `test_a_node_without_grib_tables_leaves_the_job_to_the_others`
 - Found by: an independent test (audit)
 
 **How it showed.** One of four nodes had the library, but not its folder of definitions. A sound job failed for good as soon as that node was to read its wind, against P13 and P157.

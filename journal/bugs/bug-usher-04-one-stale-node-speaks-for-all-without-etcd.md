@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/sim/stories/reading_test.cpp`, `WithoutEtcdAClientLooksBeyondContactsThatHaveMissedTheNews`; and `tests/bugs/usher-04-one-stale-node-speaks-for-all-without-etcd.py`
+- Test: `tests/sim/stories/reading_test.cpp`, `WithoutEtcdAClientLooksBeyondContactsThatHaveMissedTheNews`; and `tests/sim/stories/cut_off_test.cpp`, `ContactsThatMissedTheNewsOverruleNoEnd`
 - Found by: an independent test (usher)
 
 **How it showed.** One of etcd's three nodes was cut off while a job was deleted, one was cancelled, and one got done. Then the other two were lost, with the coordinator, and the link was mended. `read` of the done job exited 1, though two further nodes held all of it, had never stopped, and knew that it was done (P31). `status` left it out, listed the deleted job as `repairing` (P45), and called the cancelled one `paused` (P44). Without the cut, all three were right.

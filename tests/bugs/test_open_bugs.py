@@ -17,7 +17,7 @@ SECONDS_MAX = 300
 # These start first. Each waits for minutes.
 LONGEST = ("core-51", "leads-11")
 # A script on these libraries has no faults and no deadlines, so its verdict is the same in every run.
-STEADY = re.compile(r"^from (paths|spec|user|wind)_lib import", re.M)
+STEADY = re.compile(r"^from (spec|wind)_lib import", re.M)
 
 # Every process and mount of a script ends with its namespaces. A frozen disk would hold that up.
 PRIVATE = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"]
