@@ -62,3 +62,8 @@ The even day took 10.8 and 11.3 s, for 15.2 on the first cluster.
 - That holding starved machines out for five minutes would save trials. Starvation wandered, the bound filled with machines that had recovered, and five days took 41 s three times. A worse machine now takes a better one's place.
 - That reading further ahead would hide slow owners. It lost twice, probably since they then have more to send.
 - The simulator found a division by zero in the first clean version, when a slow node's member had nothing shed.
+
+## A moment's absence
+
+`Starved.MachinesCarryOnIfAllTheOthersAreLost` failed once records were posted in larger batches, which only shifted its timing. With ten of twelve nodes lost, a starved one tried dead relays for 3 s, and was called absent for 0.5 ms.
+That wiped its record, so it came back as a sound node. Now only an absence of 3 s does. The story is unchanged. Relays are still drawn at random, so such a false absence can recur, and costs that node its particles.

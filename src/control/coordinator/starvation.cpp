@@ -70,7 +70,9 @@ void Starvation::review(const membership::View& view, std::span<const NodeFacts>
   for (NodeId id = 0; id < nodes.size(); ++id) {
     Node& node = nodes_[id];
     const membership::Member& member = view.members[id];
-    if (node.incarnation != member.incarnation || !view.alive(id)) node = {member.incarnation};
+    // A node whose relays are lost may be called absent for a moment, and its host is no better for that.
+    const bool has_gone = !view.alive(id) && now - nodes[id].steadiness.lost_at() > repair_grace;
+    if (node.incarnation != member.incarnation || has_gone) node = {member.incarnation};
     node.note(nodes[id].status.time_spent, std::max<unsigned>(member.threads, 1));
     if (node.until && now >= *node.until) node.until.reset();
     if (view.present(id) && node.spent.efficiency > 0) loop_shares.push_back(node.loop_share);

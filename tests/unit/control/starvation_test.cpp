@@ -77,6 +77,16 @@ TEST(Starvation, AStarvedMachineIsTriedAgainEverMoreSeldom) {
   EXPECT_EQ(machines.after(300s), Ids{}) << "an old efficiency is no evidence";
 }
 
+TEST(Starvation, OnlyALongAbsenceClearsAMachinesRecord) {
+  Machines machines;
+  machines.set(3, 0.3F);
+  EXPECT_EQ(machines.after(2s), Ids{3});
+  machines.view.members[3].standing = membership::Standing::absent;
+  machines.nodes[3].steadiness.note_loss(machines.now);
+  EXPECT_EQ(machines.after(1s), Ids{3});
+  EXPECT_EQ(machines.after(3s), Ids{});
+}
+
 TEST(Starvation, WorseMachinesTakeThePlacesOfEarlierOnes) {
   Machines machines;
   for (const NodeId node : {1, 2, 3}) machines.set(node, 0.3F + 0.01F * static_cast<float>(node));
