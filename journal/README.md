@@ -55,6 +55,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Heights are integrated once for each brick, and mixing is a few vector passes](heights-and-mixing.md)
 - [Turbulence, settling and deposition are one step, in vectors](turbulence.md)
 - [An independent review of turbulence, deposition and footprints](dispersion-reviewed.md)
+- [Particles far above a ceiling are passed over, and go in batches of their own](particles-far-above-a-ceiling.md)
 - [One-particle steps take turns at their reads](steps-in-turns.md)
 - [A job's start and end do things at once, and once](start-and-end-of-a-job.md)
 - [On one machine, fresh memory cost more than the steps](fresh-memory.md)
