@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/arithmetic.hpp"
-#include "base/clones.hpp"
 
 namespace tidewright {
 namespace {
@@ -263,8 +262,8 @@ std::optional<ByteView> DeltaPacker::finish() {
   return ByteView(room_, divide_up(bits_, 32) * quad_bytes);
 }
 
-TW_FOR_EACH_PROCESSOR void DeltaPacker::write(std::size_t plain_bytes, std::size_t items,
-                                              std::size_t item_bytes, Parts parts) {
+[[gnu::flatten]] void DeltaPacker::write(std::size_t plain_bytes, std::size_t items, std::size_t item_bytes,
+                                         Parts parts) {
   if (std::exchange(is_too_large_, true)) return;
   const std::size_t bits_max = bits_in(whole_.size() - whole_.size() / 8);
   const std::byte *from = from_, *const end = whole_.data() + whole_.size();
@@ -304,7 +303,7 @@ std::optional<ByteView> pack_deltas(ByteView items, std::size_t item_bytes, Byte
   return packer.finish();
 }
 
-TW_FOR_EACH_PROCESSOR bool unpack_deltas(ByteView packed, std::span<std::byte> whole) {
+[[gnu::flatten]] bool unpack_deltas(ByteView packed, std::span<std::byte> whole) {
   BitReader reader(packed);
   std::byte *to = whole.data(), *const end = to + whole.size();
   while (to != end) {

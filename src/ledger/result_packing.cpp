@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
-#include "base/clones.hpp"
-
 namespace tidewright::ledger {
 namespace {
+
+#ifdef __clang__  // which only lints and fuzzes, and cannot combine the two
+#define FOR_EACH_PROCESSOR
+#else  // newer processors have unsigned minima in vectors, and cheaper shifts
+#define FOR_EACH_PROCESSOR [[gnu::target_clones("arch=x86-64-v3", "default"), gnu::flatten]]
+#endif
 
 using Word = std::uint32_t;
 using Quad = Word __attribute__((vector_size(16)));
@@ -135,9 +139,9 @@ bool take_column(auto column, bool has_item_before, BitReader& reader) {
 }
 
 // Returns the end of the stream, or null once that has passed `limit`.
-TW_FOR_EACH_PROCESSOR std::byte* put_blocks(ByteView items, std::size_t item_bytes, std::span<const Word> ids,
-                                            std::span<const std::size_t> breaks, BitWriter writer,
-                                            const std::byte* limit) {
+FOR_EACH_PROCESSOR std::byte* put_blocks(ByteView items, std::size_t item_bytes, std::span<const Word> ids,
+                                         std::span<const std::size_t> breaks, BitWriter writer,
+                                         const std::byte* limit) {
   using Words = Column<Word, const std::byte>;
   for (std::size_t first = 0, count = 0; first < ids.size() && writer.next() <= limit; first += count) {
     while (!breaks.empty() && breaks.front() < (first + block_items_min) * item_bytes)
@@ -166,7 +170,7 @@ TW_FOR_EACH_PROCESSOR std::byte* put_blocks(ByteView items, std::size_t item_byt
   return writer.next() <= limit ? writer.next() + slack_bytes : nullptr;
 }
 
-TW_FOR_EACH_PROCESSOR bool take_blocks(std::span<std::byte> items, std::size_t item_bytes, BitReader reader) {
+FOR_EACH_PROCESSOR bool take_blocks(std::span<std::byte> items, std::size_t item_bytes, BitReader reader) {
   for (std::size_t first = 0, count = 0; first < items.size(); first += count * item_bytes) {
     if (!reader.has(count_bits)) return false;
     count = reader.take(count_bits) + 1;

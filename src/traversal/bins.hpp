@@ -37,7 +37,7 @@ class Bins {
     std::uint32_t& entry = entry_for(key);
     Bin& bin = entry != 0 && has_room(bins_[entry - 1], size) ? bins_[entry - 1] : make_room(key, size);
     bin.used += size;
-    __builtin_prefetch(bin.place + bin.used + 384, 1);
+    __builtin_prefetch(bin.place + bin.used + 64, 1);
     return bin.place + bin.used - size;
   }
   // Makes all but the smallest bins worth taking. Nothing may be added until they are cleared.

@@ -421,7 +421,7 @@ void Runner::keep_twin(const Bunch& bunch, int lane, int steps_left) {
 }
 
 std::optional<int> Runner::lane_of_twin(const Bunch& bunch) const {
-  for (int lane = 0; twin_->member == bunch.member && lane < bunch.size; ++lane)
+  for (int lane = 0; twin_ && twin_->member == bunch.member && lane < bunch.size; ++lane)
     if (bunch.id[lane] == twin_->id && bunch.step[lane] == twin_->step) return lane;
   return std::nullopt;
 }
@@ -487,7 +487,7 @@ Result<> Runner::check_neighbours(Bunch& bunch, LaneMask missing) {
 Result<LaneMask> Runner::step(Bunch& bunch) {
   const bool checks = !trusted_ && step_checks_.is_due(bunch.size);
   const bool is_ahead = look_ahead(bunch);
-  const std::optional<int> twins_lane = twin_ ? lane_of_twin(bunch) : std::nullopt;
+  const std::optional<int> twins_lane = lane_of_twin(bunch);
   if (checks || twins_lane || is_ahead || takes_turns(bunch) || entry_.takes_batches ||
       precautions_.one_at_a_time) {  // the step may be taken again
     TW_IN_VECTORS(set_, copy_positions(bunch.position, before_.position));
