@@ -47,6 +47,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Stepping threads run the event loop](no-thread-for-the-loop.md)
 - [One loop serves 32 cores, and not 128](a-lighter-loop.md)
 - [Network threads move the bytes, and the loop passes frames](network-threads.md)
+- [What a node spends beside the steps](beside-the-steps.md)
 - [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
 - [Stepping in a cluster: a sixth off, from four small things](stepping-in-a-cluster.md)
 - [A step in vectors: 64 lanes, float stages, and a user's own loop](a-step-in-vectors.md)
