@@ -29,7 +29,7 @@ The later columns also have other changes, of which only those to reading touch 
 |---|---|
 | **Free pages are kept.** jemalloc's threshold for large blocks also applies to free neighbours that it has joined, so a leg's pages went back at once, on the loop | A quarter fewer faults, and 1.3 s of the kernel. Giving pages back on the loop fell from 0.32 s to 0.09. A node that is idle for 3 s now trims its heap |
 | Records wait 96 ms more once they are sorted, and twice as many places are prefetched | Placing them: 2.8 s to 2.0. Each half gave about 0.5 in single runs |
-| What the hand-over and the packer touch in order is prefetched | 3.2 s to 2.2, in those three functions |
+| What the hand-over and the packer touch in order is prefetched | 3.1 s to 2.2, in those three functions |
 | A turn of the loop waits for a few tasks, while enough are ready | The loop of two even nodes of 6: 7.2, 6.4, 6.8 to 6.5, 6.0, 6.3. The plume, once: 4.2 to 3.7 |
 | A shard's part of a sorted batch is 32 KiB, and not 8 | That loop, twice: 5.6, 6.4 to 5.5, 5.5. Sorting is no faster |
 | A brick's strands are found by the first to weave it, and a slab's geometry is inlined | About 0.2 s and 0.1 s of the even loop, by their functions. That is within the noise of the whole |
@@ -58,7 +58,7 @@ The longer wait also moved a story of the simulator onto a fault of the coordina
 ## What stands in the way
 
 - **A particle's visit moves about 600 bytes through cold memory,** in nine buffers. None of them costs over 1% of the job. Only particles that stay at their worker would remove most, and that is about 6%.
-- **The loop is 4% of an even job, so 16 threads need two thirds of a core for it, and one loop cannot feed 32.** The plume's share is a little lower. On busy cores its turns also last over half as long again as their processor time, since other threads displace it.
+- **The loop is still 4.5% of an even job, on nodes of 4 or 6 threads.** At that share one loop feeds 22, though larger nodes have longer tasks and [took less](a-lighter-loop.md). On busy cores its turns also last over half as long again as their processor time, since other threads displace it.
   A third of the even loop goes by the part of a slab, and the rest by the visit. Fewer and larger parts are the one cure that is more than a hundredth or two.
   Two nodes of 6 threads left 6 to 8% of their cores idle, as did four of 3, mostly while the job began and ended. Nodes of 16 were not timed, for want of free cores.
 - **A request for wind costs about 250 µs,** and 100 more at the archive. That is a fifth of the even job.
