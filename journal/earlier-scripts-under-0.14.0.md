@@ -31,4 +31,4 @@ Six scripts of fixed bugs were kept, since no test held all of their cases. Five
 | keeper-03 | The test of its cause, ops-13, which has two machines for the script's four |
 | reader-01 | A test with a stand-in for dask. The script needs the real one, which the tests do not install. |
 
-tally-03 stays, to be run by hand. It needs thousands of old jobs, and a unit test with 1,500 did not tell the fix from its absence.
+tally-03 stays, to be run by hand. It needs thousands of old jobs, and a unit test with 1,500 did not tell the fix from its absence. Under 0.16.0 it gave no verdict, since a crowded machine made too few jobs in time.

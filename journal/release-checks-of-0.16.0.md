@@ -24,7 +24,7 @@ The 375 scripts of earlier bugs were run with `begin` added, on a crowded machin
 | durable-11, scale-01 | Not run to a verdict. They need a quiet machine. |
 
 **Mending many tiny chunks has become slow.** A disk that has shown damage [reads each new chunk back after 250 ms](ends-without-guesses.md), and a repair has 32 chunks in flight. That allows 128 a second, and about 130 were measured.
-So store-17's 20,000 chunks need 160 s. The job stays readable meanwhile, and shows as `repairing`. More flights would mend it, since their bytes have a bound of their own. That was not tried.
+So store-17's 20,000 chunks need 160 s. With a quarter of them it passes, in 36 to 40 s. The job stays readable meanwhile, and shows as `repairing`. More flights would mend it, since their bytes have a bound of their own. That was not tried.
 
 ## Sound input, and messages
 
