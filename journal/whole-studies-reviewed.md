@@ -42,7 +42,7 @@ Each was seen before its fix, and has a test.
 - **Layouts.** Pa and hPa, two winds or three, each wall, Datasets with bounds however they were opened, descending and shuffled times, and units that change between files gave the same deposits. Puffs at both poles are round.
 - **WRF and ICON.** The budget closes over a mountain, a stable puff lies along the wind on a map that is turned by 28°, and WRF's own variables give what numbers do, in both directions.
 - **24 random jobs** with six kinds of rain, steps of up to four snapshots, gaps, both directions and Python: a cluster gave the bits of `reference`, and each forward budget closed.
-- **115 random jobs** in harsh air, with grids, up to 2,000 samples and some kills, from disks, a server and a bucket: the latest speed work kept every bit, in `reference`, `--fast` and a cluster.
+- **241 random jobs** in harsh air, some on WRF and ICON, with grids, up to 2,000 samples and some kills, from disks, a server and a bucket: the speed work up to 81de1391 kept every bit, in `reference`, `--fast` and a cluster.
 - **Samples and maps.** Some 90 odd tables, names, Datasets and spellings of units were read rightly or refused, but for those below. A flux's URL is stored without its parameters.
 - **SeaweedFS.** Some 35 odd names as back-ups, NetCDF and Zarr: three fail, and say so (a backslash, a control character, and bytes that are not UTF-8). `backup`, `restore` and `export` were killed 4 to 12 times running, and then ended whole.
 - **A restored job's former id** served every command that reads, and `from`. Ten kinds of bad request left an earlier store in a bucket as it was.
