@@ -38,7 +38,7 @@ bool Pacer::may_wait_for(const Job& job, const Job& other, double at) const {
          job.waited < waiting_granted + waiting_share_max * (clock_.now() - job.opened_at);
 }
 
-bool Pacer::is_early(const Shelf& shelf, const Ask& ask) {
+bool Pacer::is_early(const Shelf& shelf, const Ask& ask, bool reads_whole_strips) {
   if (ask.urgency == Ask::a_step_waits) return false;
   const std::vector<double>& times = shelf.field().times;
   const Moment moment = Moment::of(shelf.field(), ask.member, ask.snapshot);
@@ -50,9 +50,9 @@ bool Pacer::is_early(const Shelf& shelf, const Ask& ask) {
   // An asker that has asked for two snapshots beyond `outside` will want it again only for a brick that
   // particles enter. To wait for that too would leave no room to read ahead. But in the smallest cache, or if
   // pieces hold many times, too much would be read twice. Whole levels would be decoded again for one brick,
-  // so those are waited for wherever there is room.
+  // so those are waited for wherever there is room. So are whole strips, which would be read again in bits.
   const bool may_hurry = span >= span_to_hurry && shelf.field().files.slab_snapshots_max() == 1 &&
-                         (span < span_to_wait || !has_whole_levels(shelf.field()));
+                         (span < span_to_wait || !(reads_whole_strips || has_whole_levels(shelf.field())));
   const double passed =
       may_hurry ? times[outside + direction] * static_cast<double>(direction) : Cursors::never;
 

@@ -22,7 +22,7 @@ class Pacer {
   void open(const Shelf& shelf);
   void close(JobId job) { jobs_.erase(job); }
   // Whether reading for this request should wait. Ask again when a cursor has moved, and now and then.
-  bool is_early(const Shelf& shelf, const Ask& ask);
+  bool is_early(const Shelf& shelf, const Ask& ask, bool reads_whole_strips);
 
  private:
   struct Job {

@@ -67,6 +67,7 @@ std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key
   const auto [furthest, is_new] = filled_to.try_emplace({key.member, key.variable, first}, at);
   if (!is_new && furthest->second >= at) return {};
   furthest->second = at;
+  last_filled = key.snapshot;
   return {first, end};
 }
 
@@ -112,6 +113,11 @@ void SlabLoader::want(JobId job, field::SlabKey key, const SlabId& id, platform:
   queue.erase(key);
   queue.wanted[key] = {id, due};
   queue.order.emplace(due, key);
+}
+
+bool SlabLoader::reads_whole_strips(JobId job, std::uint32_t snapshot) const {
+  const std::optional<std::int64_t> last = queues_.at(job).last_filled;
+  return last && std::abs(*last - snapshot) <= askers_apart_max;
 }
 
 // Only plain rows are cheap enough to read on a guess. A lone particle's part is short, and may not last.

@@ -24,6 +24,7 @@ class SlabLoader {
   // The slab is not in the cache. Within a job, those that are due first are read first.
   void want(JobId job, field::SlabKey key, const SlabId& id, platform::Instant due);
   bool is_reading(const SlabId& id) const { return being_read_.contains(id); }
+  bool reads_whole_strips(JobId job, std::uint32_t snapshot) const;  // around there
   // Of every part that is asked for, whether or not its slab is in the cache.
   void note_demand(JobId job, field::SlabKey key, const field::Box& part);
   // Starts reads. Call it after `want`, and on letting go of slabs: a read may be waiting for their room.
@@ -49,6 +50,7 @@ class SlabLoader {
     boost::unordered_flat_map<std::array<std::uint32_t, 3>, std::uint32_t> in_demand_at;
     // By a strip's first slab, likewise: the furthest at which it was read whole. Negative in a backward run.
     boost::unordered_flat_map<std::array<std::uint32_t, 3>, std::int64_t> filled_to;
+    std::optional<std::int64_t> last_filled;  // a snapshot
 
     void erase(field::SlabKey key);
     bool is_expected(field::SlabKey key) const;

@@ -119,7 +119,8 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
 
 bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
   const Ask& ask = request->ask;
-  if (!ask.reads_nothing && pacer_.is_early(shelf, ask)) return false;
+  if (!ask.reads_nothing && pacer_.is_early(shelf, ask, loader_.reads_whole_strips(ask.job, ask.snapshot)))
+    return false;
   for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
     const field::SlabKey key = ask.slab_of(ask.wants[want]);
     const SlabId id = shelf.identity_of(key);
