@@ -20,6 +20,8 @@ constexpr std::size_t mates_min = 256, bytes_for_each_mate = 16, batch_slabs_wan
 
 // Askers are seldom further apart than so many snapshots.
 constexpr std::int64_t demand_life = 4, askers_apart_max = 24;
+// In a cache that holds fewer, rows that nobody wants would take the room for reading ahead.
+constexpr std::int64_t filled_snapshots_min = 6;
 
 // Time is counted in ticks, so that our own pause is not held against the source. A read has hung when
 // nothing has come for any read of its job for a while, or for itself for much longer. A large one is given
@@ -50,7 +52,7 @@ bool SlabLoader::Queue::is_expected(field::SlabKey key) const {
 // in demand, and the rest would come in less time than a request takes to begin. A store that is short of
 // bandwidth never gives that much. Nor is it done beside a warm disk cache, which may lack the rest; nor
 // twice, since what was evicted unused would be so again.
-std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key) {
+std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key, const SlabCache& cache) {
   const auto [first, end] = readers.strip_around(key);
   if (first == end || shelf->line.borrows()) return {};
   const field::Slabs slabs(shelf->field(), key);
@@ -63,6 +65,9 @@ std::array<std::uint32_t, 2> SlabLoader::Queue::strip_to_fill(field::SlabKey key
   }
   const StoreGauge gauge = shelf->line.gauge();
   if (spare > needed || !gauge.is_far() || std::max(spare, needed / 4) > gauge.request_bytes() / 2) return {};
+  if (cache.snapshots_that_fit(Moment::of(shelf->field(), key.member, key.snapshot).member) <
+      filled_snapshots_min)
+    return {};
   const std::int64_t at = std::int64_t{key.snapshot} * (shelf->backward() ? -1 : 1);
   const auto [furthest, is_new] = filled_to.try_emplace({key.member, key.variable, first}, at);
   if (!is_new && furthest->second >= at) return {};
@@ -210,7 +215,7 @@ void SlabLoader::add_neighbours(Read& read, Queue& queue, field::SlabKey first) 
   const field::Slabs slabs(queue.shelf->field(), first);
   const std::size_t other_bytes = read.bytes - slabs.bytes();
   field::SlabKey beside = first;  // was asked for
-  const std::array<std::uint32_t, 2> filled = queue.strip_to_fill(first);
+  const std::array<std::uint32_t, 2> filled = queue.strip_to_fill(first, cache_);
   const auto add = [&](std::uint32_t slab, std::size_t bytes_max) {
     const field::SlabKey key{first.member, first.snapshot, first.variable, slab};
     const auto wanted = queue.wanted.find(key);

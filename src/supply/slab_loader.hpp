@@ -54,7 +54,8 @@ class SlabLoader {
 
     void erase(field::SlabKey key);
     bool is_expected(field::SlabKey key) const;
-    std::array<std::uint32_t, 2> strip_to_fill(field::SlabKey key);  // as Readers::strip_around
+    // As Readers::strip_around() gives it.
+    std::array<std::uint32_t, 2> strip_to_fill(field::SlabKey key, const SlabCache& cache);
   };
   struct Read {
     std::shared_ptr<Shelf> shelf;
