@@ -129,3 +129,8 @@ def test_links_lead_somewhere(document):
 def test_the_journals_index_is_complete(folder):
     listed = re.findall(r"\]\(([^)/]*)\)", (ROOT / folder / "README.md").read_text())
     assert {path.name for path in (ROOT / folder).glob("*.md")} == {"README.md", *listed}
+
+
+@pytest.mark.parametrize(("pattern", "words_max"), [("docs/*.md", 33_000), ("README.md", 700)])
+def test_the_documents_stay_short(pattern, words_max):
+    assert sum(len(page.read_text().split()) for page in ROOT.glob(pattern)) <= words_max
