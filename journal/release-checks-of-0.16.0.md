@@ -20,11 +20,11 @@ The 375 scripts of earlier bugs were run with `begin` added, on a crowded machin
 | 357 | They pass. flow-03 and flow-05 were still moving at their deadlines, six scripts to two cores, and passed when run alone. |
 | 8 that destroy etcd and a disk | The cluster waits for that disk. They pass if `forget --absent` follows 15 s of that message. |
 | 7 | They stop at [a refusal of 0.14.0](earlier-scripts-under-0.14.0.md). |
-| store-17 | **It misses its 90 s,** where 0.13.0 takes 2 to 5. See below. |
+| store-17 | It missed its 90 s, and now takes 36 to 39, where 0.13.0 takes 2 to 5. See below. |
 | durable-11, scale-01 | Not run to a verdict. They need a quiet machine. |
 
-**Mending many tiny chunks has become slow.** A disk that has shown damage [reads each new chunk back after 250 ms](ends-without-guesses.md), and a repair has 32 chunks in flight. That allows 128 a second, and about 130 were measured.
-So store-17's 20,000 chunks need 160 s. With a quarter of them it passes, in 36 to 40 s. The job stays readable meanwhile, and shows as `repairing`. More flights would mend it, since their bytes have a bound of their own. That was not tried.
+**Mending many tiny chunks had become slow.** A disk that has shown damage [reads each new chunk back after 250 ms](ends-without-guesses.md), and a repair had 32 chunks in flight. That allowed 128 a second, and about 130 were measured.
+So store-17's 20,000 chunks needed 160 s. The job stays readable meanwhile, and shows as `repairing`. A repair now has 128 in flight, since their bytes have a bound of their own. No test of ours holds that rate.
 
 ## Sound input, and messages
 

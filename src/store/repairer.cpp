@@ -6,7 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t orders_max = 1024;
-constexpr std::size_t flights_max = 32;
+// A disk that has shown damage answers only after reading a chunk back, so this bounds the rate of tiny ones.
+constexpr std::size_t flights_max = 128;
 constexpr std::size_t top_up_bytes_max = 4 * MiB;  // in flight
 constexpr auto spare_rest_each_kib = 250us;        // 4 MiB a second
 // While jobs run, a rest is also this many times as long as the copy took, so busy disks get the longest.
