@@ -71,6 +71,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Wind is read once, though its reader changes](former-readers.md)
 - [`submit` asks once for each file, and remembers only what it can prove](what-submit-asks.md)
 - [`submit` presumes what nodes will check, and seeds go up together](what-submit-presumes.md)
+- [A generous bucket's strips are read whole, and the figures for distant stores](whole-strips-and-the-stores-figures.md)
 - [Cloud archives: libcurl and the clouds' own programs, and no address of our own](cloud-archives.md)
 - [One path for every format, and the size of a slab](one-path-for-every-format.md)
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
