@@ -4,6 +4,7 @@
 
 1. [Starved machines and the long lead](starved-machines.md) were tuned on machines of 8 cores, with one member. Do they help or harm an ensemble on machines of 2? One machine cannot tell, since it has no starved hosts and no tunnels.
 2. How does the release compare with 0.13.0 there, and what do a pause, a lost coordinator and a lost zone cost it?
+3. Did the larger batches of results, and a loop that waits for several tasks, harm machines of 8 cores with the target's load? Thirteen of them can carry `eighth`.
 
 **The method.** 24 rented AMD EPYC machines of 2 cores, as in [the run on 240](pools-on-240-machines.md), with `slice --members 4`. Their speeds differ, and their links are tunnels that use the cores. Four trajectories of each job were checked.
 
