@@ -167,7 +167,8 @@ void read_files(const Section& field, const Section& time, std::optional<field::
   }
 
   request.scans_all = field.flag("scan_all");
-  request.stays_within_run = !is_outline && !request.scans_all && (!job.physics.builtin.empty() || field.flag("cut_to_run"));
+  request.stays_within_run =
+      !is_outline && !request.scans_all && (!job.physics.builtin.empty() || field.flag("cut_to_run"));
   dataset::Described described = describe_files(field, format, std::move(request));
   job.field = std::move(described.field);
   read_flux_keys(field, job.field);
