@@ -117,6 +117,7 @@ std::string with_periods_bracketed(std::string text) {
   static const std::pair<std::regex, const char*> spellings[] = {
       {std::regex(R"( (\d+)[ -]?(min|h|hr|hours?|d|days?)(\^|\*\*)?-1)"), "/($1 $2)"},
       {std::regex(R"(/ *(\d+)[ -]?(min|h|hr|hours?|d|days?)$)"), "/($1 $2)"},
+      {std::regex(R"([\s.(]\d+ ?(min|h|hr|hours?|d|days?)(\^|\*\*)?-1)"), "?"},
       {std::regex(R"(([A-Za-z\d])( +| *(\*|·) *)\d)"), "$1?"}};
   if (text.size() > letters_max) return text;
   for (const auto& [pattern, replacement] : spellings) text = std::regex_replace(text, pattern, replacement);

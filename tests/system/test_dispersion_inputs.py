@@ -113,9 +113,10 @@ def test_rain_falls_in_its_own_period(tmp_path, hours, variable, period, wanted,
 
 
 def test_a_number_in_the_units_is_the_length_of_a_period(tmp_path):
-    for value, units in ((6, "mm 3h-1"), (6, "kg m-2 3hr^-1"), (48, "mm/24h"), (1, "mm 30min-1"), (20, "0.1 mm/h")):
+    for value, units in ((6, "mm 3h-1"), (6, "kg m-2 3hr^-1"), (48, "mm/24h"), (1, "mm 30min-1"), (20, "0.1 mm/h"),
+                         (2, "kg.m-2.h-1"), (6, "mm (3h)-1")):  # fmt: skip
         assert millimetres(rained(tmp_path, air(tp=(value, units)))) == pytest.approx([2] * 3), units
-    for units in ("mm*3h-1", "mm 3600s-1"):
+    for units in ("mm*3h-1", "mm 3600s-1", "mm.3h-1", "kg.m-2.3h-1", "mm (3h-1)", "mm\t3h-1"):
         assert "cannot give" in tidewright("reference", rained(tmp_path, air(tp=(1, units))), expect=2).stderr
 
 
@@ -133,6 +134,13 @@ def test_a_forecasts_first_sum_may_be_over_no_time(tmp_path):
     ds["time_bnds"] = (("time", "two"), np.column_stack([[0, 0, 0, 2], ds.time]))
     assert millimetres(rained(tmp_path, ds)) == pytest.approx([1, 2, 4], abs=1e-5)
     assert "began anew" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=2).stderr
+
+
+def test_bounds_of_no_length_make_no_sum_a_rate_at_its_own_time(tmp_path):
+    ds = air([0, 1, 2, 3], tp=([0, 1, 3, 4], "mm/h", {"cell_methods": "time: sum"}))
+    ds["time_bnds"] = (("time", "two"), np.column_stack([ds.time, ds.time]))
+    assert "period" in tidewright("reference", rained(tmp_path, ds), expect=2).stderr
+    assert millimetres(rained(tmp_path, ds, periods={"tp": "1h"})) == pytest.approx([1, 3, 4], abs=1e-5)
 
 
 def test_a_field_that_is_cut_to_the_run_keeps_each_snapshots_period(tmp_path):
@@ -261,6 +269,16 @@ def test_of_the_two_sums_in_each_file_of_gfs_the_shorter_is_read(tmp_path):
         write_forecast(tmp_path / "air.grib", "kwbc", [((1, 8), 1, twins + last)])
         job = on_grib(tmp_path, RAIN | {"rain": scalar_in(tmp_path)}, PUFF | {"count": 1})
         assert millimetres(job) == pytest.approx([1, 3, 2], abs=1e-4)
+
+
+@pytest.mark.parametrize(("centre", "code", "rival"), [("ecmf", (1, 52), (0, 1, 5)), ("kwbc", (1, 8), (2, 3, 5))])
+def test_other_sums_of_one_period_and_size_are_not_taken_for_twins(tmp_path, centre, code, rival):
+    sums = [(0, 0, 0), (0, 1, 1), (0, 2, 4), (2, 3, 2)]
+    write_forecast(tmp_path / "air.grib", centre, [(code, 1, sums)])
+    job = on_grib(tmp_path, RAIN | {"rain": scalar_in(tmp_path)}, PUFF | {"count": 1})
+    assert millimetres(job) == pytest.approx([1, 3, 2], abs=1e-4)
+    write_forecast(tmp_path / "air.grib", centre, [(code, 1, [rival, *sums])])
+    assert "twice" in tidewright("reference", job, expect=2).stderr
 
 
 def test_ecmwf_and_ncep_give_one_code_opposite_signs(tmp_path):

@@ -78,8 +78,9 @@ std::vector<double> periods_of(const Variable& variable, const Times& times) {
   std::vector<double> periods;
   for (std::size_t t = 0; t < unknown.size(); ++t) {
     const auto [begin, end] = bounded->means[t];
-    periods.push_back(std::abs(end - times.seconds[t]) <= 1 + times.rounding_s ? std::round(end - begin)
-                                                                               : NAN);
+    // A period of 0 would stand for a value at its own time, which no sum is.
+    const bool is_known = begin < end && std::abs(end - times.seconds[t]) <= 1 + times.rounding_s;
+    periods.push_back(is_known ? std::round(end - begin) : NAN);
   }
   return periods;
 }

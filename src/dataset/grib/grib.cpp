@@ -75,9 +75,9 @@ void drop_statistics_beside_values(std::vector<Entry>& entries) {
 }
 
 // GFS has each sum since its last reset, and again since the forecast's start. The shorter is the more finely
-// packed. In the first hours they are one message twice, and sums of one period that differ in size both
-// stay.
-void keep_shortest_sums(std::vector<Entry>& entries) {
+// packed. In the first hours they are one message twice. Any other sums of one period both stay, since most
+// packings give every field the same size.
+void keep_shortest_sums(std::vector<Entry>& entries, bool is_nceps) {
   if (std::ranges::none_of(entries, [](const Entry& entry) { return entry.sum_s > 0; }) ||
       std::ranges::any_of(entries, [](const Entry& entry) { return std::isnan(entry.sum_s); }))
     return;
@@ -92,7 +92,8 @@ void keep_shortest_sums(std::vector<Entry>& entries) {
                     [&](const Entry& e) { return std::tuple(place(e), e.sum_s, data(e).offset); });
   const auto repeats = std::ranges::unique(entries, [&](const Entry& kept, const Entry& other) {
     return place(kept) == place(other) && kept.statistic == other.statistic && kept.sum_s > 0 &&
-           (kept.sum_s < other.sum_s || data(kept).bytes == data(other).bytes);
+           (kept.sum_s < other.sum_s ||
+            (is_nceps && kept.sum_s == kept.step && data(kept).bytes == data(other).bytes));
   });
   entries.erase(repeats.begin(), repeats.end());
 }
@@ -394,7 +395,7 @@ class Messages final : public Container {
               : "its significanceOfReferenceTime does not say when it is valid in UTC; set that to 1 "
                 "for a forecast's start, or 2 for its valid time, as `grib_set` can");
     drop_statistics_beside_values(group.entries);
-    keep_shortest_sums(group.entries);
+    keep_shortest_sums(group.entries, group.label.centre == "kwbc");
     const Statistic* statistic = nullptr;
     for (const Entry& entry : group.entries)
       if (entry.statistic && (!statistic || statistic->is_over_time)) statistic = entry.statistic;
