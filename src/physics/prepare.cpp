@@ -15,6 +15,7 @@
 #include "physics/seeds/carry_over.hpp"
 #include "physics/seeds/footprint_classes.hpp"
 #include "physics/seeds/release_check.hpp"
+#include "physics/seeds/station_check.hpp"
 #include "physics/worker/pool.hpp"
 
 namespace tidewright::physics {
@@ -166,6 +167,7 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   const Result<Findings> findings = probe_first(submission, confinement, bricks, source).map_error(blame);
   TW_TRY(findings);
   TW_TRY(check_releases(submission, bricks, source));
+  TW_TRY(check_stations(submission.job, bricks, source));
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
   const auto first_released = [&](const job::Submission& of) {

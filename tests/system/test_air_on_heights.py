@@ -105,6 +105,17 @@ def test_well_mixed_air_stays_so_at_stations_and_in_columns(model: str, process:
     assert found.particles.min() > 3000
 
 
+@pytest.mark.parametrize("model", MODELS)
+def test_a_station_above_the_top_is_refused(model: str) -> None:
+    def run(height: float) -> None:
+        sample = {"file": pd.DataFrame({"lon": [10], "lat": 45, "height": height}), "radius": 1e4, "window": "1h"}
+        trace(model, seeds=np.array(SEEDS), sample=sample)
+
+    run(TOP - terrain(10, 45) - 300)
+    with pytest.raises(tw.BadInput, match="above the top level"):
+        run(TOP - terrain(10, 45) + 300)
+
+
 def plume(folder: Path, model: str) -> Path:
     make, keys = MODELS[model]
     (folder / "obs.csv").write_text("lon,lat,height\n10,45,200\n10.1,45,\n")

@@ -313,6 +313,26 @@ def test_bad_samples_are_refused() -> None:
             trace(good, lon=5, lat=0, z=9e4, **keys)
 
 
+def test_the_ground_and_the_temperature_decide_whether_a_station_is_above_the_top() -> None:
+    """200 hPa is 11.6 km above the plain in standard air, and 9.4 km in this cold. The plateau is 4 km high."""
+    data = air(np.arange(340.0, 361), np.arange(-10.0, 11))
+    data["sp"] = (0 * data.sp + np.where(data.lat > 3, 6e4, 99e3)[:, None]).assign_attrs(units="Pa")
+    data.assign(t=(0 * data.u + 200).assign_attrs(units="K")).to_netcdf("air.nc")
+
+    def run(lat: list[float], height: list[float], **field: str) -> xr.Dataset:
+        rows = {"lon": -10, "lat": lat, "height": height}
+        return trace(rows, {"radius": 1e5}, field=FIELD | field, lon=345, lat=0, height=10)
+
+    run([0, 7], [11_500, 7000])
+    run([0, 7], [9000, 6000], temperature="t")
+    with pytest.raises(tw.BadInput, match="above the top level, which is 115.. m"):
+        run([0], [12_000])
+    with pytest.raises(tw.BadInput, match=r"8000 m above \(-10, 7\) is above the top level"):
+        run([0, 7], [11_500, 8000])
+    with pytest.raises(tw.BadInput, match="above the top level, which is 93.. m"):
+        run([0], [10_000], temperature="t")
+
+
 def test_pictures_and_the_list_of_jobs(tmp_path: Path, cluster: Cluster) -> None:
     zonal = {"name": "zonal", "x": [-180, 180, 1], "y": [-90, 90, 18], "z": [2e4, 8e4, 9e4, 1e5]}
     whole = {"name": "g", "weight": "mass", "x": [-180, 180, 36], "y": [-90, 90, 18]}
