@@ -204,6 +204,11 @@ void read_flux_keys(const Section& keys, field::Description& field) {
     field::Variable& variable = variable_for(periods, name, field);
     const double length = word == "none" ? 0 : word == "running" ? running : seconds_in(periods, name);
     if (length < 0) periods.refuse(name, R"(must be a duration such as "1h", "running" or "none")");
+    if (length > 0 &&
+        std::ranges::count(field.decisions, "periods of " + name, &field::Decision::subject) > 0)
+      periods.refuse(name,
+                     "by their bounds, its sums end after their times, so they would come too early; date "
+                     "each by its period's end, or if the bounds are wrong, remove them");
     if (const auto reset = length == running ? first_reset(variable, field.times) : std::nullopt)
       periods.refuse(name,
                      fmt::format("the files say that its sum until {} began anew, so it is no running total; "

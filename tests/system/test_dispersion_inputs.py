@@ -129,6 +129,15 @@ def test_a_sums_bounds_give_its_period(tmp_path):
     assert "date it by the period's end" in tidewright("reference", rained(tmp_path, ds), expect=2).stderr
 
 
+@pytest.mark.parametrize("bounds", [[0, 1], [-0.5, 0.5]])
+def test_no_key_moves_a_sum_before_its_bounds(tmp_path, bounds):
+    ds = air([0, 1, 2, 3], tp=([0, 1, 3, 4], "mm", {"cell_methods": "time: sum"}))
+    ds["time_bnds"] = (("time", "two"), ds.time.values[:, None] + bounds)
+    for period in ("1h", "running"):
+        job = rained(tmp_path, ds, periods={"tp": period})
+        assert "end after their times" in tidewright("reference", job, expect=2).stderr
+
+
 def test_a_forecasts_first_sum_may_be_over_no_time(tmp_path):
     ds = air([0, 1, 2, 3], tp=([0, 1, 3, 4], "mm", {"cell_methods": "time: sum"}))
     ds["time_bnds"] = (("time", "two"), np.column_stack([[0, 0, 0, 2], ds.time]))

@@ -78,6 +78,8 @@ std::vector<double> periods_of(const Variable& variable, const Times& times) {
   std::vector<double> periods;
   for (std::size_t t = 0; t < unknown.size(); ++t) {
     const auto [begin, end] = bounded->means[t];
+    if (begin < end && end > times.seconds[t] + 1 + times.rounding_s)
+      variable.decide({"periods of " + array.name, "end after their times", "its bounds"});
     // A period of 0 would stand for a value at its own time, which no sum is.
     const bool is_known = begin < end && std::abs(end - times.seconds[t]) <= 1 + times.rounding_s;
     periods.push_back(is_known ? std::round(end - begin) : NAN);
