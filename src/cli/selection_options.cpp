@@ -199,8 +199,8 @@ Result<> check_done(const client::Results& results, bool partial, std::string_vi
 void warn_of_losses(const client::Results& results) {
   if (!results.has_met_losses()) return;
   fmt::print(stderr,
-             "tidewright: warning: job {} stored more than the nodes within reach have, so these may be "
-             "shorter: start the nodes that are away, and try again\n",
+             "tidewright: warning: job {} may have stored more than the nodes within reach have, so these "
+             "may be shorter: start the nodes that are away, and try again\n",
              control::job_id_text(results.status().id));
 }
 

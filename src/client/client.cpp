@@ -351,8 +351,11 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   // With no catalog to go by, or only one that may be stale or partial, each node is asked what it holds.
   const auto addresses = node_addresses();
   TW_TRY(addresses);
-  control::Locations all = std::move(known).value_or(control::Locations());
-  add_hearsay(all, RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard, seeds));
+  control::Locations heard = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard, seeds);
+  // Only a coordinator knows whether two silent nodes had both copies of a leg.
+  control::Locations all =
+      std::move(known).value_or(control::Locations{.has_losses = heard.nodes.size() + 1 < addresses->size()});
+  add_hearsay(all, std::move(heard));
   return all;
 }
 

@@ -107,6 +107,23 @@ TEST(StoppedJobs, AReadRefusesAfterAMinuteAndSaysSoIfHoldersAreGone) {
   with_a_cancelled_job(script, 120s);
 }
 
+TEST(StoppedJobs, WithNoCoordinatorAReadSaysSoIfTwoNodesAreSilent) {
+  const auto script = [](Operator& it, std::size_t stored) {
+    const client::Results results = client::Results::open(it.client, it.id).value();
+    it.stage.world.registry.down = true;
+    it.stage.cluster.machine(0).kill();
+    sleep(it.client, 2s);
+    EXPECT_EQ(count_records(results).value(), stored);
+    EXPECT_FALSE(results.has_met_losses());
+    it.stage.cluster.machine(1).kill();
+    EXPECT_LT(count_records(results).value(), stored);
+    EXPECT_TRUE(results.has_met_losses());
+    it.stage.world.registry.down = false;
+    for (const std::size_t node : {0, 1}) it.stage.cluster.start(node);
+  };
+  with_a_cancelled_job(script, 120s);
+}
+
 TEST(StoppedJobs, AReadAwaitsNoNodeThatItCanDoWithout) {
   with_a_cancelled_job([](Operator& it, std::size_t stored) {
     it.stage.cluster.machine(2).kill();
