@@ -14,8 +14,8 @@ namespace {
 
 using Row = job::Samples::Row;
 
-constexpr std::size_t bricks_max = 500;
-constexpr double relief_max = 9000;  // in metres, by which one place has more air above it than another
+constexpr std::size_t places_max = 200;
+constexpr double relief_max = 6500;  // in metres, by which one place has more air above it than another
 
 }  // namespace
 
@@ -27,16 +27,16 @@ Result<> check_stations(const job::Job& job, const field::Bricks& bricks, field:
     std::vector<Row>& rows = samples->rows;
     std::erase_if(rows, [](const Row& row) { return row.is_dropped || row.is_column(); });
     std::ranges::stable_sort(rows, std::greater(), &Row::height);
-    std::set<field::BrickKey> keys;
     field::Sampler sampler(bricks, field::best_instruction_set(), [&](field::BrickKey key) {
-      keys.insert(key);
       Result<field::BrickValues> values = source.get(key);
       if (!values) throw values.error();
       return std::move(*values);
     });
     const job::Windows windows(job);
+    std::set<std::pair<double, double>> places;
     for (const Row& row : rows) {
-      if (keys.size() >= bricks_max) break;
+      if (places.size() == places_max) break;
+      if (!places.emplace(row.lon, row.lat).second) continue;
       const Step step = samples->steps_of(row, job.timeline)[0] - 1;
       const field::Vec place = {row.lon, row.lat, job.field.axes[2].points.front()};
       const double time = job.timeline.time_at(step);

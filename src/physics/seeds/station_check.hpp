@@ -6,7 +6,7 @@
 
 namespace tidewright::physics {
 
-// It reads a bounded part of the first member, for the highest stations first.
+// It looks at the places of the highest few stations, once each, and in the first member.
 Result<> check_stations(const job::Job& job, const field::Bricks& bricks, field::BrickProvider& source);
 
 }  // namespace tidewright::physics
