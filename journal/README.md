@@ -205,6 +205,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Results outlive the cluster: buckets, `backup` and `restore`](results-outlive-the-cluster.md)
 - [Back-ups, presumptions and packing: an independent review](back-ups-and-presumptions-reviewed.md)
 - [Both studies from the manual, and a second look at 0.16.0](whole-studies-reviewed.md)
+- [The last changes of 0.16.0: an independent review](speed-rain-and-restores-reviewed.md)
 - [One id for each life of a job](one-id-for-each-life.md)
 - [Reading a stopped job](reading-a-stopped-job.md)
 - [The disk list](the-disk-list.md)

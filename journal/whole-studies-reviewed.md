@@ -51,6 +51,6 @@ Each was seen before its fix, and has a test.
 
 - A flux map whose values are at fault is found out after `--overwrite` has removed the earlier store in a bucket.
 - A restored job has a new id, so `backup` copies it again beside its old folder. `restore` takes the two for one.
-- A station a little above the top level is not refused, and reads 0. At 15 km under a top of 200 hPa it still passed.
+- A station a little above the top level is not refused, and reads 0. At 15 km under a top of 200 hPa it still passed. [A later review](speed-rain-and-restores-reviewed.md) fixed that.
 - A map's times that were shifted by just one period, without their bounds, look like labels at the other end.
 - `positive` and a `periods` of a duration still overrule the files, since edited values often keep their old headers. But the ERA5 recipe's `"1h"` is far out on a forecast's totals, so a contradiction is now warned of.
