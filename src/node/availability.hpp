@@ -23,8 +23,9 @@ class Availability {
   void note_stepping(platform::Duration processor_time) {
     value_ += platform::seconds(processor_time) / threads_ / memory_s;
   }
-  // Of any task that did not wait.
+  // Of any task that did not wait. One long stall is a pause, and says nothing of the time after it.
   void note_task(platform::Duration processor_time, platform::Duration took) {
+    took = std::min<platform::Duration>(took, stretch_max * processor_time + stall_max);
     const double weight_s = std::min(efficiency_memory_s * threads_, first_guess_s * threads_ + measured_s_);
     efficiency_ = (weight_s * efficiency_ + platform::seconds(std::min(processor_time, took))) /
                   (weight_s + platform::seconds(took));
@@ -41,6 +42,8 @@ class Availability {
  private:
   static constexpr double memory_s = 1.5, efficiency_memory_s = 0.5, first_guess_s = 0.05;
   static constexpr std::chrono::minutes efficiency_life{10};
+  static constexpr int stretch_max = 10;
+  static constexpr std::chrono::milliseconds stall_max{100};
   // What a sound node would make of it. If idle time did not count, a node with little work would seem slow,
   // and get still less.
   static constexpr double idle_worth = 0.85;

@@ -24,6 +24,13 @@ TEST(Availability, ABusyNodeHasWhatItsStepsGet) {
 
 TEST(Availability, ANodeWithLittleWorkDoesNotSeemSlow) { EXPECT_GT(settled(1, 100us), 0.6); }
 
+TEST(Availability, APauseIsNoStarvation) {
+  Availability availability(2);
+  for (int task = 0; task < 1000; ++task) availability.note_task(8ms, 10ms);
+  for (int thread = 0; thread < 2; ++thread) availability.note_task(8ms, 30s);
+  EXPECT_GT(availability.efficiency({}), 0.55);
+}
+
 TEST(Availability, AStarvedNodeSeemsSlowEvenWhenIdleUntilThatIsForgotten) {
   Availability availability(8);
   EXPECT_EQ(availability.efficiency({}), 0);
