@@ -18,6 +18,16 @@
 - A leg that some copy is said to have is sought again, for up to a minute, before a prefix ends there.
 - If legs stay out of reach, `read`, `scan` and `export` give what there is, and say so.
 
+## Under a new coordinator
+
+[The promise check](promise-checks-of-0.16.0.md) then got a short read with no word: 2,718 of 24,462 trajectories had no record. A new coordinator knows only the record, and legs that were stored after it made up the number of those that were away.
+
+- Legs before the record's `stored_until` are now counted shard by shard. No story of its own shows that.
+- Two nodes that are restarting or checking are awaited even if nothing seems missing, since only two can hide a leg. Restless ones do not count, or they would refuse every such read.
+- Nodes that were absent under the last coordinator are awaited for 15 s.
+
+If both holders of a shard's last legs, beyond `stored_until`, are gone for good before a coordinator has heard them, nothing shows that those legs were ever stored.
+
 ## Options
 
 | Option | Why not |

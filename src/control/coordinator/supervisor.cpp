@@ -472,8 +472,12 @@ std::uint64_t Supervisor::legs_missing() const {
   const std::uint64_t held = catalog_.totals().legs_traced;
   if (is_open() && !is_stranded()) return 0;
   if (recorded_.state == JobState::done) return legs_in_all() - held;
-  std::uint64_t reached = 0;
-  for (const auto& [legs, reach] : catalog_.totals().by_reached) reached += legs * reach.shards;
+  const auto until = static_cast<Step>(
+      std::llround((recorded_.stored_until - outline_.timeline.start) / outline_.timeline.dt));
+  const std::uint32_t of_all = until == 0 ? 0 : outline_.leg_of(until - 1) + 1;
+  std::uint64_t reached = std::uint64_t{of_all} * outline_.shards();
+  for (const auto& [legs, reach] : catalog_.totals().by_reached)
+    reached += (std::max(legs, of_all) - of_all) * reach.shards;
   return std::max({legs_recorded(), reached, legs_kept_, held}) - held;
 }
 

@@ -23,8 +23,8 @@ Result<std::size_t> count_records(Operator& it) {
 }
 
 // The script is given the number of records that the job has.
-void with_a_cancelled_job(const std::function<void(Operator&, std::size_t)>& script, Duration lasts = 60s) {
-  Scenario scenario = in_zones(3, 0);
+void with_a_cancelled_job(const std::function<void(Operator&, std::size_t)>& script, Duration lasts = 60s,
+                          Scenario scenario = in_zones(3, 0)) {
   scenario.errands[0].aim = Scenario::Errand::Aim::cancel;
   scenario.errands[0].regret_after = 2s;
   scenario.errands[0].read_meanwhile = false;
@@ -122,6 +122,30 @@ TEST(StoppedJobs, WithNoCoordinatorAReadSaysSoIfTwoNodesAreSilent) {
     for (const std::size_t node : {0, 1}) it.stage.cluster.start(node);
   };
   with_a_cancelled_job(script, 120s);
+}
+
+// With slow disks the record has far fewer legs than are stored in the end, so none seems to be missing.
+TEST(StoppedJobs, ANewCoordinatorAwaitsHoldersThatItHasNeverHeard) {
+  constexpr std::size_t nodes = 5;
+  Scenario scenario = in_zones(nodes, 0);
+  scenario.conditions.disk.sync_latency = 1s;
+  for (const Indices& after_coordinator :
+       std::vector<Indices>{{1, 2}, {1, 3}, {1, 4}, {2, 3}, {2, 4}, {3, 4}}) {
+    const auto script = [&](Operator& it, std::size_t) {
+      sleep(it.client, 20s);
+      const std::size_t stored = count_records(it).value(), coordinator = it.coordinator();
+      const auto restart = [stage = it.stage](std::size_t node, Duration after) {
+        stage.cluster.machine(node).kill();
+        stage.world.after(after, [stage, node] { stage.cluster.start(node); });
+      };
+      for (const std::size_t place : after_coordinator) restart((coordinator + place) % nodes, 14s);
+      sleep(it.client, 2s);
+      restart(coordinator, 1s);
+      sleep(it.client, 8s);
+      EXPECT_EQ(count_records(it).value(), stored);
+    };
+    with_a_cancelled_job(script, 90s, scenario);
+  }
 }
 
 TEST(StoppedJobs, AReadAwaitsNoNodeThatItCanDoWithout) {
