@@ -159,6 +159,7 @@ Bugs have [an index of their own](bugs/README.md).
 **Older figures, and what we read and tried first**
 - [A shorter manual, and the timers of 0.16.0](a-shorter-manual.md)
 - [The timers and recovery rules of 0.8.0](fine-print-of-0.8.0.md)
+- [How the figures of 0.16.0 were taken](figures-of-0.16.0.md)
 - [The figures of 0.11.0 to 0.15.0](figures-of-0.11.0-to-0.15.0.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [Scaling of 0.1.0 on real machines](scaling-of-0.1.0.md)

@@ -60,7 +60,9 @@ def built(source: Path) -> Path:
     program = CACHE / f"{source.stem}-{hashlib.sha1(source.read_bytes()).hexdigest()[:8]}"
     if not program.exists():
         flags = ["-std=c++20", "-O3", "-march=native", "-ffp-contract=off", "-pthread", "-static"]
-        subprocess.run(["g++", *flags, source, "-o", program], check=True)
+        with tempfile.TemporaryDirectory(dir=CACHE) as folder:  # since runs may begin side by side
+            subprocess.run(["g++", *flags, source, "-o", f"{folder}/draft"], check=True)
+            os.replace(f"{folder}/draft", program)
     return program
 
 

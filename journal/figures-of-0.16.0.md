@@ -1,0 +1,44 @@
+# How the figures of 0.16.0 were taken
+
+[Performance](../docs/performance.md) has one figure for each job. This has their commits, and the runs that it leaves out. 0.13.0 is eda67a65, and C++ physics were compiled by clang 19 in 0.16.0.
+The code changed while they were taken, and each group had a fresh Zen 3 machine. Both versions ran under one copy of the scripts.
+
+| Rows | Commit | Cores waited for their host, s a round |
+|---|---|---|
+| `bench/run`'s jobs but the jet and `far-reads`; `bench/python/run 2` | a76ae31f | 0.13.0: 1,005, 270, 277. New: 424, 247, 176 |
+| `bench/compressed/run --checks 1` | a76ae31f | 696, 285, 146. New: 274, 202, 1 |
+| The jet, its peers, Parcels, churn and 1,000 nodes | 8fe63655 | Under 13 |
+| The main job, dispersion and `far-reads` | 69dd1f53 | 160, 51, 169. New: 10, 158, 18 |
+
+**So the host favoured 0.16.0** in three groups, and gains in seconds may be too high. The first two groups lack the later [savings beside the steps](beside-the-steps.md).
+The main job and dispersion ran under the originals from which `bench/member` and `bench/dispersion` were copied, after 100 GB of the machine's memory had been touched.
+The three Python kernels ran side by side. So did the three churn benchmarks and Parcels, each on threads of its own.
+
+## Did any job lose a twentieth?
+
+Two seemed to, on the noisy host, and were timed again. Their processor time had not changed.
+
+| Seconds | 0.13.0 | a76ae31f | Gain | Later |
+|---|---|---|---|---|
+| The jet to time 8 | 5.7, 6.2, 6.5 | 12.0, 6.1, 6.5 | 0.94 | 1.00 |
+| `far-reads` | 20.5, 23.2, 26.2 | 27.3, 25.9, 22.9 | 0.89 | 1.03 |
+
+`costly-zone` is 4 to 8% slower in each of four pairs, counting [an earlier one](a-step-on-busy-cores.md), for the same processor time. So it is at the bound, and the cause is probably its balance.
+The other cases of `bench/varied`, `bench/fleet` and `bench/workloads` were not timed.
+
+**`costly-zone` and `far-reads` take twice as long as in 0.11.0,** in both versions. We first suspected the compiler, but the zone's loop is a bare chain of sums and roots.
+384 million turns of it took 5.7 s in the engine, and 2.9 in a program of its own. The State has an array, and such a batch is stepped twice to catch stray writes. A cheaper guard would nearly halve both.
+
+## Other runs
+
+- **C++ beside Python,** in median ns a step, from 0.13.0: `co2` 32 to 23, `adaptive` 341 to 172, and `chemistry` 112 to 38. All had the bits of their Python.
+- **Every compressed format sends 18 GB** between its four nodes, in both versions, and takes 10 to 11 s on a quiet host whatever its decoder. So passing wind on, and not decoding, may be the next limit.
+- **Parcels' job** took 2.0, 1.9 and 1.9 s in 0.13.0, on an idle machine. 0.16.0's runs, and Parcels', had 24 busy threads beside them.
+- **FLEXPART** was 79b5089, built with `make eta=no O_LEV=3`, beside 8fe63655. With 100 parcels it took 7.1, 8.4 and 10.2 s, and Tidewright 0.7, 1.2 and 0.9. [The other trial](particles-far-above-a-ceiling.md) had the same programs.
+- **1,000 nodes** used 2,586, 2,597 and 2,511 processor seconds, and 0.13.0's 2,722 and 2,344. The yardstick took 30.3, 29.2 and 27.8 s. 0.11.0's 48 s were on another machine, so we do not know whether this has become slower.
+- **Churn** with a map ran for 240 hours. Healthy, it took 22.9, 28.1 and 26.4 s, and with no map 10.3 and 9.5. A third run with no map failed to start, as two benchmarks compiled one server at once. 0.13.0 did not run beside these.
+- **A pause of 30 s** cost nothing in a job of 16.5 s, three times, but that job ends before the node wakes. One of 600 hours, on four cores at a load of 100, took 211 s for 111 and 160 for 129. A third pair was stopped at 420 s, after a healthy 203.
+
+## What was wrong with the scripts
+
+`bench/run` left workers out of its processor time, so a C++ physics seemed to cost nothing. One round of `bench/python/run` gave a negative time, since the run that it subtracts also compiled the physics.
