@@ -548,6 +548,7 @@ Worst class first. Each entry names its test in full.
 | [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `system/test_disk_list.py` | fixed |
 | [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `system/test_starting_units.py` | fixed |
+| [samples-01](bug-samples-01-a-station-above-the-top-may-pass.md) | a station above the top level may pass, and reads 0 | wrong answer | `system/test_samples.py` | fixed in part |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |

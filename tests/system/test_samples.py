@@ -333,6 +333,16 @@ def test_the_ground_and_the_temperature_decide_whether_a_station_is_above_the_to
         run([0], [10_000], temperature="t")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="samples-01")
+def test_a_station_above_the_top_is_refused_behind_many_higher_ones() -> None:
+    data = air(np.arange(340.0, 361), np.arange(-10.0, 11))
+    data["sp"] = (0 * data.sp + np.where(data.lat > 3, 6e4, 99e3)[:, None]).assign_attrs(units="Pa")
+    data.to_netcdf("air.nc")
+    rows = {"lon": -10, "lat": [*np.linspace(-5, 0, 200), 7], "height": [11_500] * 200 + [8000]}
+    with pytest.raises(tw.BadInput, match="above the top level"):
+        trace(rows, {"radius": 1e5}, field=FIELD, lon=345, lat=0, height=10)
+
+
 def test_pictures_and_the_list_of_jobs(tmp_path: Path, cluster: Cluster) -> None:
     zonal = {"name": "zonal", "x": [-180, 180, 1], "y": [-90, 90, 18], "z": [2e4, 8e4, 9e4, 1e5]}
     whole = {"name": "g", "weight": "mass", "x": [-180, 180, 36], "y": [-90, 90, 18]}

@@ -14,6 +14,7 @@ import tidewright as tw
 import xarray as xr
 from harness import tidewright, write_job
 from python_fields import JET, QUIET, box, globe
+from tidewright.language.imports import digests
 
 DAY = {"x": 5e5, "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
 HOUR = {"lon": 20, "lat": 0, "z": 500, "runtime": "1h", "step": "1h"} | QUIET
@@ -181,6 +182,8 @@ def own(tmp_path, monkeypatch):
     yield folder
     for name in [name for name in sys.modules if name.startswith("own_")]:
         del sys.modules[name]
+    for file in [file for file in digests if file.is_relative_to(tmp_path)]:  # the next case gets the same path
+        del digests[file]
 
 
 def seen_by(folder, imports, value, **parameters):
