@@ -38,9 +38,9 @@ class Answer:
         place = np.arange(len(rows)) - np.repeat(np.cumsum(whole) - whole, whole)
         return observe.hash_of(rows[place < np.repeat(counts, whole)])
 
-    def reaches(self, until, got):
-        """Whether an export of all trajectories, forward in time, has every record from before then."""
-        needed = np.add.reduceat(self.rows[:, 1] < until - self.step / 2, self.starts[:-1], dtype=int)
+    def reaches(self, until, got, first=0, end=None):
+        """Whether those trajectories, forward in time, have every record from before then."""
+        needed = np.add.reduceat(self.rows[:, 1] < until - self.step / 2, self.starts[:-1], dtype=int)[first:end]
         return "counts" in (got or {}) and bool((observe.unpack(got["counts"]) >= needed).all())
 
     @cached_property
@@ -56,6 +56,7 @@ class Job:
         self.acknowledged = self.done = self.cancelled = self.deleted = self.cancel_tried = self.delete_tried = NEVER
         self.stored, self.unfinished_at, self.size = None, self.born, None
         self.forgotten = False  # with all of etcd's disks, before it was done
+        self.former_ids, self.stopped = [], None  # the latter while a round demands all that it had stored
 
 
 class Judge:
@@ -157,6 +158,12 @@ class Judge:
         if (event["rc"] not in (0, 1, 2) and not event["killed"]) or re.search("Sanitizer|runtime error:", event["err"]):
             self.complain([14], f"{event['op']} ended with {event['rc']}", event)
         is_denied = job and "there is no job" in event["err"]
+        if event.get("by_former_id"):
+            self.counts[f"by a former id: {'failed' if event['rc'] else 'served'}"] += 1
+            if event["op"] in ("cancel", "delete"):
+                is_denied = is_denied and event["job"] not in event["err"]  # it must name the new id
+                if event["rc"] == 0:
+                    self.complain([381], f"{event['op']} took a former id", event)
         if is_denied and job.done == NEVER and job.born < self.etcd_lost_at < job.acknowledged + NEWS_SPREADS:
             self.counts["new jobs lost with all of etcd"] += not job.forgotten and job.delete_tried == NEVER
             job.forgotten = True
@@ -240,6 +247,8 @@ class Judge:
             self.complain([47], "no reason is given", event)
         if job.priority is not None and status["priority"] != job.priority and not hearsay:
             self.complain([180], f"the priority is {status['priority']}, not {job.priority}", event)
+        if status["id"] != event["job"] or (status.get("former_ids", []) != job.former_ids and job.acknowledged < event["began"]):
+            self.complain([381], f"status gives the id {status['id']}, and formerly {status.get('former_ids')}", event)
         if state == "failed":
             self.note_failure(event, job, reason)
         if job.done < event["began"] and state not in ("done", "repairing") and not hearsay:
@@ -292,7 +301,22 @@ class Judge:
                 return self.complain([1, 5, *also], f"{event['op']} called {int((counts < final).sum())} short trajectories complete", event)
         if event["rc"] == 0:
             self.counts[f"{event['op']}: {'whole' if complete else 'prefixes'}"] += 1
+        if event["rc"] == 0 and job.stopped and job.stopped["t"] < event["began"] and event["op"] in ("read", "export"):
+            self.check_stopped(event, job)
         return counts == final
+
+    def on_stopped(self, event, job):
+        job.stopped = event if event["until"] else None
+
+    def check_stopped(self, event, job):
+        """A cancelled job never grows, so whatever a reader is given passes for all of it."""
+        if "--parallel" in event.get("flags", []):
+            return  # it gives no warning: see README.md
+        is_whole = self.answers[job.kind].reaches(job.stopped["until"], event["got"], *event["ids"])
+        outcome = "whole" if is_whole else "short, with a warning" if "these may be shorter" in event["err"] else "short"
+        self.counts[f"cancelled, {'with' if job.stopped['is_led'] else 'perhaps without'} a coordinator: {outcome}"] += 1
+        if outcome == "short" and job.stopped["is_led"]:
+            self.complain([44], f"{event['op']} of a cancelled job ends before its stored_until, and does not say so", event)
 
     def on_read(self, event, job):
         prefixes = "these are prefixes" in event["err"]
@@ -426,6 +450,11 @@ class Judge:
     def on_restoring(self, event, job):
         self.restoring[job.name] = {"began": event["t"], "back": None}
 
+    def on_elsewhere(self, event, _):
+        """Another cluster has traced it, and it is about to be restored."""
+        self.names[event["name"]] = event
+        self.restoring[event["name"]] = {"began": event["t"], "back": None}
+
     def on_returning(self, event, _):
         """A deleted job is listed again, or `restore` has named its id."""
         restoring = self.restoring[event["name"]]
@@ -440,9 +469,10 @@ class Judge:
         if event.get("damaged"):
             self.complain([370], "a damaged back-up was restored", event)
         if event["back"] == event["source"]:
-            return self.complain([45, 381], "a deleted job was restored under its own id", event)
-        self.on_returning(event := event | {"job": event["back"], "name": self.jobs[event["source"]].name}, None)
+            return self.complain([45, 381], "a job was restored under its own id", event)
+        self.on_returning(event := event | {"job": event["back"]}, None)
         job = self.jobs[event["job"]]
+        job.former_ids = [event["source"]]
         self.counts["jobs restored"] += job.acknowledged == NEVER
         job.acknowledged = min(job.acknowledged, event["t"])
         self.note_done(event, job)

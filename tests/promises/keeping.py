@@ -42,6 +42,21 @@ class Keeping:
                 kill()
             return answer.result()
 
+    def copy(self, verb: str, place: Path | str, job: str, name: str, **facts: object) -> Event:
+        """`backup` or `restore`. `back` is the id that the job then has."""
+        def note(rc: int, out: bytes) -> Event:
+            _, renamed, last = out.decode().strip().rpartition(" as ")
+            return {"back": last if renamed else job} if rc == 0 else {}
+
+        return self.client.run(verb, [self.lab.binary, verb, place, job], note, source=job, name=name, **facts)
+
+    def until_done(self, verb: str, place: Path | str, job: str, name: str) -> Event | None:
+        def order() -> Event:
+            return self.copy(verb, place, job, name)
+
+        event = self.disturbed(verb, order)
+        return event if event["rc"] == 0 else self.insist([370], f"{verb} fails after healing", order)
+
     def saved(self) -> None:
         """A job is backed up, deleted and restored. The power goes as `restore` succeeds, and the copies are counted."""
         self.recover(True)
@@ -51,19 +66,8 @@ class Keeping:
         folder = lab.folder / dice.choice(["bucket", "exports"]) / f"saved-{job}"
         place = bucket.url_of(folder, lab.folder) if folder.parent.name == "bucket" else folder
         folder.parent.mkdir(exist_ok=True)
-
-        def order(verb: str, **facts: object) -> Event:
-            def note(rc: int, out: bytes) -> Event:
-                _, renamed, last = out.decode().strip().rpartition(" as ")
-                return {"back": last if renamed else job} if rc == 0 else {}
-
-            return client.run(verb, [lab.binary, verb, place, job], note, source=job, **facts)
-
-        def until_done(verb: str) -> Event | None:
-            event = self.disturbed(verb, lambda: order(verb))
-            return event if event["rc"] == 0 else self.insist([370], f"{verb} fails after healing", lambda: order(verb))
-
-        if not until_done("backup"):
+        what = (place, job, self.jobs[job].name)
+        if not self.until_done("backup", *what):
             return self.hand_over(job)
         self.recover(True)
         self.insist([45], "delete fails, though all is healed", lambda: self.delete(job), job=job)
@@ -73,11 +77,11 @@ class Keeping:
             sound = file.read_bytes()
             self.faults.note("damaged back-up")
             self.faults.damage(file, dice.choice(["flip", "truncate"]))
-            order("restore", damaged=True)
+            self.copy("restore", *what, damaged=True)
             self.look_round()
             time.sleep(2)  # for the users to read what it has brought
             file.write_bytes(sound)
-        if event := until_done("restore"):
+        if event := self.until_done("restore", *what):
             self.faults.note("blackout at restore", lab.nodes)
             lab.cut_power(lab.nodes)
             for node in lab.nodes:
@@ -85,7 +89,8 @@ class Keeping:
             self.history.add("census", job=event["back"], after="power", **observe.census(lab.nodes, event["back"]))
             self.recover(True)
             self.demand(event["back"], [370], "after it was restored") and self.verify(event["back"])
-            self.insist([370], "a second restore fails", lambda: order("restore"))
+            self.insist([370], "a second restore fails", lambda: self.copy("restore", *what))
+            client.read(job, dice, 2000)  # it was deleted here, so its former id must not serve
             self.see_through([event["back"]])
         shutil.rmtree(folder, ignore_errors=True)
         self.recover(True)

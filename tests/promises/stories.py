@@ -38,7 +38,11 @@ STORIES = {
     "to_bucket": (2, []),
     "starved": (2, [MEMBER, TWO_PLAIN_NODES]),
     "throttled": (1, ["served"]),
+    "stopped_job": (2, ["members", TWO_PLAIN_NODES]),
+    "former_id": (2, []),
+    "flooded": (2, workload.FLOODS),
 }
+ON_TOP = {"stopped_job", "former_id", "flooded"}  # their time is added to --minutes, so the others are drawn no less often
 
 
 class Stories:

@@ -3,6 +3,7 @@ On the same winds, one that deposits, and one whose footprint is multiplied by t
 
 import netCDF4
 import numpy as np
+import observe
 
 RADIUS, SECONDS = 6371000.0, 2 * 86400
 ASH_KG = 3e8
@@ -38,6 +39,9 @@ def write_inputs(folder, seed):
     places = [*zip(lon[columns], lat[rows], strict=True), *random.uniform(-55, 55, (5, 2)) * [3, 1]]
     lines = [f"{x:.3f},{y:.3f},{height}\n" for x, y in places for height in ("300", "")]
     (folder / "sites.csv").write_text("lon,lat,height\n" + "".join(lines))
+    places = [(x, y) + random.normal(0, 3, 2) for x, y in places for _ in range(9)]
+    lines = [f"{x:.3f},{y:.3f},{random.choice(['', '20', '700', '2500'])}\n" for x, y in places]
+    (folder / "network.csv").write_text("lon,lat,height\n" + "".join(lines))
     (folder / "priors.toml").write_text('[flux.co2]\nfiles = ["flux.nc"]\nvariable = "co2"\n')
 
 
@@ -79,8 +83,20 @@ def towers(study: dict) -> dict:
     }
 
 
+def network(study: dict) -> dict:
+    """Many records and sites, with turbulence, beside a low map by height."""
+    weather = {"boundary_layer_height": 1200, "friction_velocity": 0.3, "heat_flux": 80}
+    return study | {
+        "time": study["time"] | {"record_every": 1800},
+        "particles": study["particles"] | {"count": study["particles"]["count"] // 4},
+        "physics": {"name": "atmosphere", "parameters": weather},
+        "sample": [study["sample"][0] | {"file": "network.csv"}],
+        "grid": [study["grid"][0] | {"vertical": "height", "z": [0, 500, 2000]}],
+    }
+
+
 def emitted(folder):
-    with netCDF4.Dataset(folder / "flux.nc") as file:
+    with observe.one_at_a_time, netCDF4.Dataset(folder / "flux.nc") as file:
         lat, flux = file["lat"][:], file["co2"][:]
     areas = RADIUS**2 * np.radians(5) * (np.sin(np.radians(lat + 2.5)) - np.sin(np.radians(lat - 2.5)))
     return float((flux * areas[:, None]).sum() * SECONDS)
