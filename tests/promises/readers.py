@@ -16,8 +16,8 @@ class Readers:
     """A part of `Trial`."""
 
     @contextlib.contextmanager
-    def flat_out(self, ask: Callable[[Client, random.Random], object]) -> Iterator[None]:
-        """Three users ask again and again. All is healed before their last requests must end."""
+    def flat_out(self, users: int, ask: Callable[[Client, random.Random], object]) -> Iterator[None]:
+        """So many users ask again and again. All is healed before their last requests must end."""
         over, busy = threading.Event(), []
 
         def ask_again(dice: random.Random) -> None:
@@ -25,7 +25,7 @@ class Readers:
             while not over.wait(dice.random() * 0.1):
                 ask(self.users.someone(dice), dice)
 
-        for _ in range(3):
+        for _ in range(users):
             self.users.spawn(ask_again)
         yield
         over.set()
@@ -50,7 +50,7 @@ class Readers:
             spared = [faults.coordinator, *quorum[: len(lab.etcd) // 2 + 1]] * is_led
             others = [node for node in lab.nodes if node not in spared]
             self.history.add("stopped", job=job, until=until, is_led=is_led)
-            with self.flat_out(ask):
+            with self.flat_out(3, ask):
                 for _ in range(dice.randint(2, 4)):
                     nodes = dice.sample(others, dice.choice([len(others), dice.randint(1, len(others))]))
                     faults.note("holders restart", nodes)
@@ -92,7 +92,7 @@ class Readers:
                         lambda: user.ask(dice.choice(["cancel", "delete"]), job)]
                 dice.choice(asks + [lambda: user.grid(job, dice)] * ("grid" in self.users.specs[self.jobs[job].kind]))()
 
-            with self.flat_out(ask):
+            with self.flat_out(10, ask):  # most of them wait while there is no coordinator
                 for _ in range(dice.randint(3, 5)):
                     self.insist([12], "no coordinator comes after healing", lambda: self.look_round().get("coordinator") is not None)
                     how = dice.choice(["kill", "power", "pause", "split", "restart"])
