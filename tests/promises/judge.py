@@ -315,7 +315,7 @@ class Judge:
         is_whole = self.answers[job.kind].reaches(job.stopped["until"], event["got"], *event["ids"])
         outcome = "whole" if is_whole else "short, with a warning" if "these may be shorter" in event["err"] else "short"
         self.counts[f"cancelled, {'with' if job.stopped['is_led'] else 'perhaps without'} a coordinator: {outcome}"] += 1
-        if outcome == "short" and job.stopped["is_led"]:
+        if outcome == "short":
             self.complain([44], f"{event['op']} of a cancelled job ends before its stored_until, and does not say so", event)
 
     def on_read(self, event, job):
