@@ -1,6 +1,7 @@
 # The promise checks of 0.16.0
 
 An independent review, which wrote none of the product, checked the tests that changed since 0.15.0, listed what is newly promised, widened [the promise check](../tests/promises/README.md), and ran it. It found no broken promise.
+[A second](#a-second-review), after the later changes, found one, which is fixed.
 
 ## A story that began to fail
 
@@ -66,7 +67,7 @@ The last two compared 566 partial grids, 69 partial samples, 51 budgets and 33 p
 **What these runs do not show.**
 
 - A node that is stopped in turns is mostly called slow for being late. The new verdict, that it is starved, was logged 29 times in 7003 and 7004, and 4 times in 645241. It never was in 565257, despite three such rounds.
-- A prefix may be shorter than an earlier one, so the check would not have caught the short read that 332816ca mended. Nor does it tell the story of [backup-01](bugs/README.md), which is open.
+- A prefix may be shorter than an earlier one, so the check would not have caught the short read that 332816ca mended. Nor does it tell the story of [backup-01](bugs/README.md), which was then open.
 
 Seeds 7005 and 645241 waited minutes for jobs with 334 legs of three steps, on nodes with 2 to 8 MiB for particles. Those advanced all the time, and their threads waited for storage. We did not time them on 0.15.0.
 
@@ -84,3 +85,51 @@ Each version stored its jobs on five nodes, one job with three copies. It also d
 ## The scripts of 0.13.0's bugs
 
 Of 34, 32 say that their bug is gone. ops-01b and store-10b gave no verdict, since they do not run `begin`. With that added before their first `submit`, both pass.
+
+## A second review
+
+Another independent review took the changes since 8f556522.
+
+**The list.** The manual was cut by a sixth, and promises were merged. We compared each with its old words. No number is gone, and no merged promise says less. One sentence did: that a promise is never withdrawn had come to cover only its number. P44 and P381 each gained a sentence.
+
+| Changed | How the check holds it |
+|---|---|
+| Reads of a cancelled job (P44) | The round `stopped_job`. A read or an export that succeeds must reach the `stored_until` that status gave after the cancel, or warn. |
+| A restored job's ids (P381) | The round `former_id`. A former id serves only where it was never deleted, so a second cluster makes the back-up. `saved` asks for the deleted id, which must not serve. Every status must have the right `id` and `former_ids`. |
+| Records in larger batches, and samples in vectors | The round `flooded`: 80,000 particles with 21 records each, and 90 sites beside turbulence and a low map |
+| Winds with very little memory | `--field-memory` |
+
+The new rounds' time is added to the run, and their jobs are drawn by no other round. No older limit, fault or job changed. Four new planted defects are caught.
+The check itself crashed once, before any node ran. It read a flux map without the lock that NetCDF needs, and a second job with samples made that race likelier.
+
+### A cancelled job still read short
+
+The first run of `stopped_job` broke P44. Four of six nodes restarted, and etcd's leader was one, so the coordinator changed too. With two of them back, status said that no chunk was missing. For a second, three reads and an export gave 2,718 of 24,462 trajectories no record, with success and no warning.
+Five more had warned at once, where they should have waited. The new coordinator compared totals, and chunks that had landed after the cancel made up for those that were away. [965afacd](reading-a-stopped-job.md#under-a-new-coordinator) mends both.
+
+We had meant to spare the coordinator in that half of the round, and only etcd's election changed it. At first we judged only that half. Since 4d306da4 a reader warns with no coordinator too, so now both are judged.
+
+| Reads and exports in `stopped_job` | Reach `stored_until` | Short, with a warning | Short, without |
+|---|---|---|---|
+| Before, seeds 8002 and 484410 | 406 | 5 | 4 |
+| After, seeds 8002, 462870 and 462871 | 1,357 | 7 | 0 |
+
+A seed does not fix the timing, and the fault showed in one round of six. Sixteen clean rounds are therefore only fair evidence, and the fix has a story of its own. The seven warnings all came in the half that spares no coordinator.
+
+### The runs
+
+Mostly two ran at a time on six cores, at a load average of about 50 on 32.
+
+| Commit | Seed | Nodes, minutes and options | Faults | Jobs (done) | Million records | Broken |
+|---|---|---|---|---|---|---|
+| 7c0223fe | 8001, 8003 | 6; 4 and 2; they drew one `saved` and one `former_id` | 10 | 90 (78) | 73 | None |
+| 7c0223fe | 8002 | 6, 2, `stopped_job` | 24 | 45 (34) | 35 | **P44** |
+| 2b0647d4 | 484410 | 7, 10, any round | 53 | 356 (311) | 186 | None |
+| 2b0647d4 | 154801 | 6, 4, `--field-memory 4,6,8`, storms and a throttled store | 21 | 69 (60) | 22 | None |
+| 2b0647d4 | 954450 | 8, 3, `--alone --field-memory 6,12`, storms and churn | 22 | 9 (7) | 67 | None |
+| 2b0647d4 | 8004 | 6, 3, `former_id` and `flooded` | 29 | 60 (55) | 53 | None |
+| 965afacd | 8002, 462870, 462871 | 6, 7 and 5; 2, 4 and 3.5; `stopped_job` | 101 | 164 (136) | 123 | None |
+
+These runs drew no `lasting`, no zones, no third copies and no damage to etcd's files. They read no failed job as its holders restart, and do not judge how far a scan, a partial grid or Python reaches into a cancelled one.
+
+Jobs with legs of three steps again held rounds up for two or three minutes. We suspected the longer wait of records, and found no sign of it. A small such job, on four nodes with 2 MiB for particles, took 3.3 and 4.7 s on 0.15.0, 4.3 and 5.4 s on 8f556522, and 3.1 and 3.7 s on 2b0647d4.

@@ -310,8 +310,6 @@ class Judge:
 
     def check_stopped(self, event, job):
         """A cancelled job never grows, so whatever a reader is given passes for all of it."""
-        if "--parallel" in event.get("flags", []):
-            return  # it gives no warning: see README.md
         is_whole = self.answers[job.kind].reaches(job.stopped["until"], event["got"], *event["ids"])
         outcome = "whole" if is_whole else "short, with a warning" if "these may be shorter" in event["err"] else "short"
         self.counts[f"cancelled, {'with' if job.stopped['is_led'] else 'perhaps without'} a coordinator: {outcome}"] += 1

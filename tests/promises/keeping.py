@@ -44,6 +44,7 @@ class Keeping:
 
     def copy(self, verb: str, place: Path | str, job: str, name: str, **facts: object) -> Event:
         """`backup` or `restore`. `back` is the id that the job then has."""
+
         def note(rc: int, out: bytes) -> Event:
             _, renamed, last = out.decode().strip().rpartition(" as ")
             return {"back": last if renamed else job} if rc == 0 else {}

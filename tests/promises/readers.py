@@ -30,7 +30,9 @@ class Readers:
         yield
         over.set()
         self.recover(True)
-        self.insist([14, 26], "a reader does not return after healing", lambda: not any(each.is_alive() for each in busy))
+        self.insist(
+            [14, 26], "a reader does not return after healing", lambda: not any(each.is_alive() for each in busy)
+        )
 
     def stopped_job(self) -> None:
         """A cancelled job is read while its holders restart. First the coordinator and a quorum are spared, and then not."""
@@ -42,7 +44,9 @@ class Readers:
         until = client.status(job).get("status", {}).get("stored_until", 0)
 
         def ask(user: Client, dice: random.Random) -> None:
-            user.read(job, dice, dice.choice([5000, None])) if dice.random() < 0.6 else user.export(job, dice, None, ["--partial"])
+            user.read(job, dice, dice.choice([5000, None])) if dice.random() < 0.6 else user.export(
+                job, dice, None, ["--partial"]
+            )
 
         for is_led in (True, False):
             self.look_round()
@@ -71,7 +75,9 @@ class Readers:
         shell(f"{lab.binary} up --dir {folder} --nodes 2 --threads 1 --field-memory 96MiB --particle-memory 128MiB")
         there = f"TIDEWRIGHT_CLUSTER={folder}/cluster.toml timeout {4 * self.patience} {lab.binary}"
         job = shell(f"{there} submit {file}").stdout.strip()
-        shell(f"{there} wait {job} && {there} backup {lab.folder}/saved-{job} {job} && {lab.binary} down --dir {folder}")
+        shell(
+            f"{there} wait {job} && {there} backup {lab.folder}/saved-{job} {job} && {lab.binary} down --dir {folder}"
+        )
         shutil.rmtree(folder)
         self.history.add("elsewhere", kind=kind, name=name, tuning={})
         return job, name
@@ -80,21 +86,33 @@ class Readers:
         """Another cluster's job is restored. It is read by its former id, while one coordinator after another is lost."""
         self.recover(True)
         lab, dice, faults = self.lab, self.dice, self.faults
-        former, name = self.made_elsewhere(dice.choice([kind for kind in ("tiny", "brief", "listed", "ash") if kind in self.users.specs]))
+        former, name = self.made_elsewhere(
+            dice.choice([kind for kind in ("tiny", "brief", "listed", "ash") if kind in self.users.specs])
+        )
         place = lab.folder / f"saved-{former}"
         if event := self.until_done("restore", place, former, name):
             job = event["back"]
 
             def ask(user: Client, dice: random.Random) -> None:
                 user.former = {job: former}
-                asks = [lambda: user.read(job, dice, 5000), lambda: user.status(job), lambda: user.export(job, dice, 20000),
-                        lambda: user.query(job, dice), lambda: user.ask("wait", job), lambda: user.ask("verify", job),
-                        lambda: user.ask(dice.choice(["cancel", "delete"]), job)]
+                asks = [
+                    lambda: user.read(job, dice, 5000),
+                    lambda: user.status(job),
+                    lambda: user.export(job, dice, 20000),
+                    lambda: user.query(job, dice),
+                    lambda: user.ask("wait", job),
+                    lambda: user.ask("verify", job),
+                    lambda: user.ask(dice.choice(["cancel", "delete"]), job),
+                ]
                 dice.choice(asks + [lambda: user.grid(job, dice)] * ("grid" in self.users.specs[self.jobs[job].kind]))()
 
             with self.flat_out(10, ask):  # most of them wait while there is no coordinator
                 for _ in range(dice.randint(3, 5)):
-                    self.insist([12], "no coordinator comes after healing", lambda: self.look_round().get("coordinator") is not None)
+                    self.insist(
+                        [12],
+                        "no coordinator comes after healing",
+                        lambda: self.look_round().get("coordinator") is not None,
+                    )
                     how = dice.choice(["kill", "power", "pause", "split", "restart"])
                     nodes = lab.nodes if how == "restart" else [faults.coordinator]
                     faults.note("coordinator: " + how, nodes)
@@ -103,7 +121,9 @@ class Readers:
                     faults.heal()
             user = Client(self.users, lab.clients[0])
             user.former = {job: former}
-            self.insist([381], "a former id does not serve, though all is healed", lambda: user.read(job, dice), job=job)
+            self.insist(
+                [381], "a former id does not serve, though all is healed", lambda: user.read(job, dice), job=job
+            )
             self.insist([370], "a second restore fails", lambda: self.copy("restore", place, former, name))
             self.verify(job)
             self.hand_over(job)
@@ -119,7 +139,9 @@ class Readers:
             time.sleep(dice.uniform(0.3, 2))
             if not any(map(self.is_running, jobs)):
                 break
-            faults.note("flood: " + (how := dice.choice(["kill", "power", "pause", "split", "resets"])), nodes := faults.some(2))
+            faults.note(
+                "flood: " + (how := dice.choice(["kill", "power", "pause", "split", "resets"])), nodes := faults.some(2)
+            )
             getattr(faults, "strike_" + how)(nodes)
             time.sleep(dice.choice([0.1, 1, 3]))
             faults.heal()

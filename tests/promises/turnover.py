@@ -16,7 +16,11 @@ class Turnover:
 
     def mapped_job(self):
         """A job with a grid, which is handed to a user who will check all that it gives."""
-        kinds = [kind for kind, spec in self.users.specs.items() if "grid" in spec and kind != "tiny" and kind in self.users.kinds]
+        kinds = [
+            kind
+            for kind, spec in self.users.specs.items()
+            if "grid" in spec and kind != "tiny" and kind in self.users.kinds
+        ]
         job = self.submitted(self.dice.choice(kinds + ["study"] * 3 * ("study" in kinds) or ["tiny"]))
         self.see_through([job])
         return job
