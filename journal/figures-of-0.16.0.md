@@ -9,6 +9,7 @@ The code changed while they were taken, and each group had a fresh Zen 3 machine
 | `bench/compressed/run --checks 1` | a76ae31f | 696, 285, 146. New: 274, 202, 1 |
 | The jet, its peers, Parcels, churn and 1,000 nodes | 8fe63655 | Under 13 |
 | The main job, dispersion and `far-reads` | 69dd1f53 | 160, 51, 169. New: 10, 158, 18 |
+| `co2-fine`, and the pause | 69dd1f53 | Under 8 |
 
 **So the host favoured 0.16.0** in three groups, and gains in seconds may be too high. The first two groups lack the later [savings beside the steps](beside-the-steps.md).
 The main job and dispersion ran under the originals from which `bench/member` and `bench/dispersion` were copied, after 100 GB of the machine's memory had been touched.
@@ -32,12 +33,14 @@ The other cases of `bench/varied`, `bench/fleet` and `bench/workloads` were not 
 ## Other runs
 
 - **C++ beside Python,** in median ns a step, from 0.13.0: `co2` 32 to 23, `adaptive` 341 to 172, and `chemistry` 112 to 38. All had the bits of their Python.
+- **`co2-sparse`** took 46, 43 and 45 ns in 0.13.0, and 31, 34 and 31. An earlier trial of `co2-fine` gave 51, 51 and 50, and 39, 46 and 41, but only the new version had churn beside it.
 - **Every compressed format sends 18 GB** between its four nodes, in both versions, and takes 10 to 11 s on a quiet host whatever its decoder. So passing wind on, and not decoding, may be the next limit.
 - **Parcels' job** took 2.0, 1.9 and 1.9 s in 0.13.0, on an idle machine. 0.16.0's runs, and Parcels', had 24 busy threads beside them.
 - **FLEXPART** was 79b5089, built with `make eta=no O_LEV=3`, beside 8fe63655. With 100 parcels it took 7.1, 8.4 and 10.2 s, and Tidewright 0.7, 1.2 and 0.9. [The other trial](particles-far-above-a-ceiling.md) had the same programs.
 - **1,000 nodes** used 2,586, 2,597 and 2,511 processor seconds, and 0.13.0's 2,722 and 2,344. The yardstick took 30.3, 29.2 and 27.8 s. 0.11.0's 48 s were on another machine, so we do not know whether this has become slower.
 - **Churn** with a map ran for 240 hours. Healthy, it took 22.9, 28.1 and 26.4 s, and with no map 10.3 and 9.5. A third run with no map failed to start, as two benchmarks compiled one server at once. 0.13.0 did not run beside these.
-- **A pause of 30 s** cost nothing in a job of 16.5 s, three times, but that job ends before the node wakes. One of 600 hours, on four cores at a load of 100, took 211 s for 111 and 160 for 129. A third pair was stopped at 420 s, after a healthy 203.
+- **A pause of 30 s** cost nothing in a job of 16.5 s, three times, but that job ends before the node wakes. One of 600 hours, with `--count 50000` on the slow store, took 90.6, 94.2 and 90.7 s for 90.2, 90.4 and 90.3, side by side on ten threads each.
+  On four cores at a load of 100 it took 211 s for 111 and 160 for 129. A third pair was stopped at 420 s, after a healthy 203.
 
 ## What was wrong with the scripts
 
