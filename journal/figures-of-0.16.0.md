@@ -34,6 +34,7 @@ The other cases of `bench/varied`, `bench/fleet` and `bench/workloads` were not 
 
 - **C++ beside Python,** in median ns a step, from 0.13.0: `co2` 32 to 23, `adaptive` 341 to 172, and `chemistry` 112 to 38. All had the bits of their Python.
 - **`co2-sparse`** took 46, 43 and 45 ns in 0.13.0, and 31, 34 and 31. An earlier trial of `co2-fine` gave 51, 51 and 50, and 39, 46 and 41, but only the new version had churn beside it.
+- **On a crowded Zen 5 core,** `co2-fine` went from 63, 48 and 56 ns to 51, 34 and 32, and with AVX2 from 53, 51 and 75 to 37, 56 and 51. `rk4-hybrid` went from 27, 30 and 35 to 20, 23 and 19, and with AVX2 from 33, 45 and 22 to 30, 21 and 24.
 - **Every compressed format sends 18 GB** between its four nodes, in both versions, and takes 10 to 11 s on a quiet host whatever its decoder. So passing wind on, and not decoding, may be the next limit.
 - **Parcels' job** took 2.0, 1.9 and 1.9 s in 0.13.0, on an idle machine. 0.16.0's runs, and Parcels', had 24 busy threads beside them.
 - **FLEXPART** was 79b5089, built with `make eta=no O_LEV=3`, beside 8fe63655. With 100 parcels it took 7.1, 8.4 and 10.2 s, and Tidewright 0.7, 1.2 and 0.9. [The other trial](particles-far-above-a-ceiling.md) had the same programs.
