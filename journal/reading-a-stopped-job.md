@@ -28,6 +28,8 @@
 
 If both holders of a shard's last legs, beyond `stored_until`, are gone for good before a coordinator has heard them, nothing shows that those legs were ever stored.
 
+An independent reading found that the warning was also missing while a coordinator was still taking in inventories. The reader now counts silent nodes then too. That has no story of its own, and forgotten nodes can make the warning needless.
+
 ## Options
 
 | Option | Why not |

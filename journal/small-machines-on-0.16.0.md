@@ -69,3 +69,10 @@ The successor led after 1.3 s, and had cut all three pools 0.7 s later. But each
 
 Only one drawn job in sixteen read files, for four snapshots at most, and no drawn host starved its machine. So the main job's own rules had little but stories.
 Seeds from 8000000000000 now trace files for up to fifteen snapshots while hosts starve machines in spells. Nearly all shed bricks, and two fifths deal tiles. Five of the first 2,500 stalled, all by [one old bug](bugs/bug-sim-12-a-reader-waits-for-an-asker-that-swings.md).
+
+## Fresh seeds
+
+Two of the first 60,000 fresh seeds on 965afacd failed, of all kinds. Neither lost or changed a result.
+
+- **8000270131517** was healthy with a deed on one drive. Two bits were flipped in one deed's file, one of them in the last page's length. That page was still read, since the file ended with it. Once the other page was mended behind it, it no longer was. Such a page now counts as damaged, and is written again.
+- **7000270133626** was healthy while two of four drives had a damaged list of disks. Then etcd and the other two were destroyed. The cluster waited, and asked for `forget --absent`, which the trial's user never gives. In a copy that gives it, the seed passes. We changed nothing.

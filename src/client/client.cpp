@@ -352,9 +352,9 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   const auto addresses = node_addresses();
   TW_TRY(addresses);
   control::Locations heard = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard, seeds);
-  // Only a coordinator knows whether two silent nodes had both copies of a leg.
-  control::Locations all =
-      std::move(known).value_or(control::Locations{.has_losses = heard.nodes.size() + 1 < addresses->size()});
+  control::Locations all = std::move(known).value_or(control::Locations{});
+  // Only a whole catalog tells whether two silent nodes had both copies of a leg.
+  all.has_losses |= heard.nodes.size() + 1 < addresses->size();
   add_hearsay(all, std::move(heard));
   return all;
 }

@@ -90,9 +90,10 @@ DeedFile deed_file_in(ByteView rest, JobId job, std::optional<ClusterId> cluster
   const ByteView signature = bytes_of(Head::signature);
   while ((rest = {std::ranges::search(rest, signature).begin(), rest.end()}).size() >= sizeof(Head)) {
     const std::uint64_t bytes = load<Head>(rest.data()).bytes;
-    auto page = stored::decode<Page>(
-        rest.subspan(sizeof(Head), std::min<std::uint64_t>(bytes, rest.size() - sizeof(Head))));
-    rest = rest.subspan(page ? std::min<std::uint64_t>(sizeof(Head) + bytes, rest.size()) : 1);
+    // A last page with too great a length is damaged too: it could not be read once another follows it.
+    auto page =
+        stored::decode<Page>(rest.subspan(sizeof(Head), bytes <= rest.size() - sizeof(Head) ? bytes : 0));
+    rest = rest.subspan(page ? sizeof(Head) + bytes : 1);
     if (!page || page->job != job) continue;
     if (!contents.cluster) contents.cluster = page->cluster;
     contents.foreign |= page->cluster != contents.cluster;
