@@ -133,3 +133,8 @@ Mostly two ran at a time on six cores, at a load average of about 50 on 32.
 These runs drew no `lasting`, no zones, no third copies and no damage to etcd's files. They read no failed job as its holders restart, and do not judge how far a scan, a partial grid or Python reaches into a cancelled one.
 
 Jobs with legs of three steps again held rounds up for two or three minutes. We suspected the longer wait of records, and found no sign of it. A small such job, on four nodes with 2 MiB for particles, took 3.3 and 4.7 s on 0.15.0, 4.3 and 5.4 s on 8f556522, and 3.1 and 3.7 s on 2b0647d4.
+
+## After the last fix
+
+An independent check ran four times on c9669487, for 32 minutes in all, with fresh seeds: 159 faults, 677 jobs and 372 million records. It broke no promise. Ten members of ERA5, with a killed coordinator and a paused node, gave the reference's digest from NetCDF and from GRIB.
+It had seven nodes at most. Eleven kinds of round were not drawn, among them those without etcd and with damaged members, and none aims at that commit's own two fixes.

@@ -76,3 +76,5 @@ Two of the first 60,000 fresh seeds on 965afacd failed, of all kinds. Neither lo
 
 - **8000270131517** was healthy with a deed on one drive. Two bits were flipped in one deed's file, one of them in the last page's length. That page was still read, since the file ended with it. Once the other page was mended behind it, it no longer was. Such a page now counts as damaged, and is written again.
 - **7000270133626** was healthy while two of four drives had a damaged list of disks. Then etcd and the other two were destroyed. The cluster waited, and asked for `forget --absent`, which the trial's user never gives. In a copy that gives it, the seed passes. We changed nothing.
+
+Of 100,200 more on c9669487, three failed. In 7000270150477 and 7000270154718 the cluster again waited for `forget --absent`, since no surviving drive had the list of disks. The third is [a stall whose cause is not known](bugs/bug-sim-13-a-coordinator-of-ten-jobs-loses-its-nodes.md).

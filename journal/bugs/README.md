@@ -895,6 +895,7 @@ Worst class first. Each entry names its test in full.
 | [sim-09](bug-sim-09-a-done-job-is-confirmed-without-its-seeds.md) | `submit` did not wait for the seeds of a job that was done already | other promise | `sim/stories/submission_test.cpp` | fixed |
 | [sim-10](bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md) | a majority that cannot store results keeps the lead | other promise | `system/test_stalling_seeds.py` | open |
 | [sim-12](bug-sim-12-a-reader-waits-for-an-asker-that-swings.md) | with little field memory, a job stands still for minutes | other promise | `unit/supply/supply_test.cpp` | fixed |
+| [sim-13](bug-sim-13-a-coordinator-of-ten-jobs-loses-its-nodes.md) | a coordinator of ten jobs loses all its nodes for minutes | other promise | `system/test_stalling_seeds.py` | open |
 | [sim-11](bug-sim-11-seeds-beyond-a-lasting-partition.md) | a job pauses if its seeds are only on the smaller side of a lasting partition | other promise | `sim/stories/submission_test.cpp` | fixed |
 | [steward-04](bug-steward-04-slurm-fails-a-job-with-from-if-a-machine-is-late.md) | under Slurm, a late machine fails the allocation of a job with `from` | other promise | `system/test_slurm.py` | fixed |
 | [steward-06](bug-steward-06-slurm-cannot-trace-anew-from-the-ends-that-it-kept.md) | the Slurm script cannot trace a job anew from the ends that it kept | other promise | `system/test_earlier_ends.py` | fixed |

@@ -24,3 +24,11 @@ def test_a_majority_that_cannot_store_gives_way():
     if "waited in vain" in ran.stdout:
         raise TimeoutError("the job stayed paused")
     assert ran.returncode == 0, ran.stdout
+
+
+# Not strict, since any change to a protocol gives this seed another run.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="sim-13")
+def test_a_coordinator_of_ten_jobs_keeps_its_nodes():
+    line = [Path(BINARY).with_name("tidewright-sim"), "--from", "1000270154686", "--seeds", "1"]
+    ran = subprocess.run(line, capture_output=True, text=True, check=False)
+    assert ran.returncode == 0, ran.stdout
