@@ -138,3 +138,8 @@ Jobs with legs of three steps again held rounds up for two or three minutes. We 
 
 An independent check ran four times on c9669487, for 32 minutes in all, with fresh seeds: 159 faults, 677 jobs and 372 million records. It broke no promise. Ten members of ERA5, with a killed coordinator and a paused node, gave the reference's digest from NetCDF and from GRIB.
 It had seven nodes at most. Eleven kinds of round were not drawn, among them those without etcd and with damaged members, and none aims at that commit's own two fixes.
+
+An independent test then tried those two fixes. Every short read of a cancelled job warned, and some whole ones did too when etcd was down. It did not force a backlog of inventories.
+The fix of deeds has a price. If etcd is lost, and in every copy the only sound record or definition is a last page whose length is too great, the job cannot be read. It could before. To salvage such a page, and still write it again, would mend that.
+
+An independent reading of the check's changes since 0.13.0 found no judgement weakened. But old seeds draw other runs, and each old round is drawn 69% as often, so 15 minutes match an earlier 10. Each of the 16 parts of `sim_stories` has the 600 s that each of 8 had.
