@@ -177,7 +177,8 @@ Result<> set_service(Options options, Service service) {
     if (is_forgetting && std::ranges::count(*addresses, address) > 0) disks[disk] = address;
   TW_TRY(service == Service::draining ? drain(**client, *addresses, options)
                                       : (*client)->set_service(*addresses, service));
-  if (is_forgetting && !cluster->knows_jobs) TW_TRY((*client)->forget_disks(disks, options.absent));
+  if (is_forgetting && (!cluster->knows_jobs || options.absent))
+    TW_TRY((*client)->forget_disks(disks, options.absent));
   for (const auto& [disk, address] : disks) fmt::print("disk {:016x} is forgotten\n", disk);
   for (const std::string& address : *addresses)
     fmt::print("{} is {}\n", address, service == Service::draining ? "safe to stop" : name_of(service));

@@ -65,6 +65,7 @@ struct JobRecord {
   std::optional<JobKey> key;           // it goes when the job is deleted
   std::uint32_t legs_confirmed = 0;    // goes with `uncounted`
   std::optional<JobStatus> backed_up;  // while it is open: see ask::Submit
+  std::uint64_t affirmed = 0;          // as in store::Stamp
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -81,6 +82,7 @@ struct JobRecord {
     visit(113, key);
     visit(114, legs_confirmed);
     visit(130, backed_up);
+    visit(150, affirmed);
   }
 };
 

@@ -144,10 +144,12 @@ struct ClusterStatus {
   std::vector<JobId> deleted;           // only in an unconfirmed answer, to overrule nodes that list them
   bool knows_jobs = true;               // or else none is listed, and the trouble says why
   store::DiskAddresses awaited;         // by a registry that is new or has gone back
+  bool lists_all_jobs = false;  // whatever the trouble: a coordinator has etcd, and no job is returning
 
   static constexpr std::size_t page_bytes = 2 * MiB;
   void serialize(auto& archive) {
-    archive(view, nodes, jobs, trouble, more_from, etcd_lacks, warnings, deleted, knows_jobs, awaited);
+    archive(view, nodes, jobs, trouble, more_from, etcd_lacks, warnings, deleted, knows_jobs, awaited,
+            lists_all_jobs);
   }
 };
 

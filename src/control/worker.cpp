@@ -170,7 +170,10 @@ void Worker::feed_deeds() {
       std::ranges::set_difference(store_.buried(), bulletin_.deleted(), std::back_inserter(untold_));
   }
   std::map<JobId, store::Holding> deeds;
-  for (const JobId job : untold_) deeds.emplace(job, as_holding(job, {.stamp = {store::Rank::deleted}}));
+  if (const store::ListState list = store_.list_state(); list.is_read) {
+    const store::Stamp note{.rank = store::Rank::deleted, .affirmed = list.last_serial()};
+    for (const JobId job : untold_) deeds.emplace(job, as_holding(job, {.stamp = note}));
+  }
   for (const auto& [job, filed] : store_.deeds()) deeds.emplace(job, as_holding(job, filed));
   if (deeds == deeds_fed_) return;
   for (const auto& [job, holding] : deeds_fed_)

@@ -61,6 +61,7 @@ void DrainNotes::on_listing(const std::vector<platform::Disk::File>& listing) {
   if (busy_) return;
   if (std::ranges::count(listing, drains_name, &platform::Disk::File::name) == 0) return take({});
   busy_ = true;
+  disk_.uncache(drains_name, 0, platform::Disk::unshared_bytes_max);
   disk_.read(drains_name, 0, platform::Disk::unshared_bytes_max, [this](const Result<Bytes>& file) {
     busy_ = false;
     // A file that cannot be read must not grow with every listing.

@@ -1,6 +1,8 @@
 // A job's deed, as a store sees it: two strings of bytes, and how far the job had come.
 #pragma once
 
+#include <tuple>
+
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
 
@@ -24,20 +26,32 @@ enum class Rank : std::uint8_t {
 struct Stamp {
   Rank rank = Rank::none;
   std::uint64_t results = 0;  // part of their digest, once there is one
+  // The serial of the disk list when a restore last confirmed the job. A node reports a note of a deletion
+  // with the serial of its own list here. If that is lower, the note is older than the restore, and void.
+  std::uint64_t affirmed = 0;
+  std::uint32_t former_ids = 0;  // how many the record has
 
   bool operator==(const Stamp&) const = default;
   bool is_for(std::uint64_t those) const {
     return (rank == Rank::finished || rank == Rank::done) && results == those;
   }
+  // Whether it is the same record after a further restore.
+  bool revises(const Stamp& other) const {
+    return rank == other.rank && results == other.results &&
+           std::tie(affirmed, former_ids) > std::tie(other.affirmed, other.former_ids);
+  }
   // Until the registry has it, a job may finish again, and with other results.
   bool replaces(const Stamp& other) const {
-    return rank > other.rank || (rank == Rank::finished && other.rank == rank && results != other.results);
+    return rank > other.rank || revises(other) ||
+           (rank == Rank::finished && other.rank == rank && results != other.results);
   }
   void fields(auto& visit) {
     visit(1, rank);
     visit(2, results);
+    visit(100, affirmed);
+    visit(101, former_ids);
   }
-  void serialize(auto& archive) { archive(rank, results); }
+  void serialize(auto& archive) { archive(rank, results, affirmed, former_ids); }
 };
 
 // Either part may be empty.

@@ -4,7 +4,9 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
+#include <numeric>
 #include <utility>
 
 #include "base/stored.hpp"
@@ -23,8 +25,32 @@ std::string burial_of(JobId job, std::uint64_t seal) {
   return fmt::format("{:016x}{:016x}\n", job, XXH3_64bits_withSeed(&job, sizeof job, seal));
 }
 
-// A job's file is a run of these, each behind a Head. After damage the next Head is searched for.
-struct Page {
+std::uint64_t pardon_seal(std::uint64_t seal) { return XXH3_64bits(&seal, sizeof seal); }
+
+// The job of a line that differs from a sound one in at most one byte. Seals are random and have 64 bits,
+// so no line of another comes that near.
+std::optional<JobId> job_of_line(std::string_view line, std::uint64_t seal) {
+  const auto is_near = [&](JobId job) {
+    const std::string sound = burial_of(job, seal);
+    return std::inner_product(line.begin(), line.end(), sound.begin(), 0, std::plus(), std::not_equal_to()) <=
+           1;
+  };
+  std::string digits(line.substr(0, 16));
+  std::ranges::replace_if(
+      digits, [](unsigned char digit) { return std::isxdigit(digit) == 0; }, '0');
+  const JobId written = id_in(digits), checksum = id_in(line.substr(16));
+  if (is_near(written)) return written;
+  for (int shift = 0; shift < 64; shift += 4) {
+    for (JobId change = 1; change < 16; ++change) {
+      const JobId job = written ^ (change << shift);
+      if (XXH3_64bits_withSeed(&job, sizeof job, seal) == checksum && is_near(job)) return job;
+    }
+  }
+  return std::nullopt;
+}
+
+// A job's file is a run of these, each behind a Head.
+struct Page {  // size_of_page() knows these three fields: new ones belong in Deed
   ClusterId cluster = 0;
   JobId job = 0;
   Deed part;
@@ -49,6 +75,21 @@ void add_page(Bytes& to, const Page& page) {
   append(to, bytes);
 }
 
+// No checksum covers a Head, so a page is found by its own mark, and measured by its own fields.
+std::size_t size_of_page(ByteView rest) try {
+  constexpr std::size_t mark_and_format_bytes = 8, checksum_bytes = 8;
+  if (rest.size() < mark_and_format_bytes + checksum_bytes) return 0;
+  protozero::pbf_reader fields(reinterpret_cast<const char*>(rest.data()) + mark_and_format_bytes,
+                               rest.size() - mark_and_format_bytes - checksum_bytes);
+  for (schema::Number number = 1; number <= 3; ++number) {
+    if (!fields.next() || fields.tag() != number) return 0;
+    fields.skip();
+  }
+  return rest.size() - fields.length();
+} catch (const protozero::exception&) {
+  return 0;
+}
+
 }  // namespace
 
 Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal) {
@@ -60,13 +101,21 @@ Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal) {
   return lines;
 }
 
+Bytes pardon_lines(const std::set<JobId>& jobs, std::uint64_t seal) {
+  return burial_lines(jobs, pardon_seal(seal));
+}
+
 std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal) {
   const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   std::set<JobId> jobs;
-  for (std::size_t at = 0; at + burial_bytes <= text.size(); ++at) {
-    if (text[at + burial_bytes - 1] != '\n') continue;
+  for (std::size_t at = 0, next = 0; at + burial_bytes <= text.size(); ++at) {
     const std::string_view line = text.substr(at, burial_bytes);
-    if (line == burial_of(id_in(line), seal)) jobs.insert(id_in(line));
+    if (at != next && line.back() != '\n') continue;
+    if (const std::optional<JobId> job = job_of_line(line, seal))
+      jobs.insert(*job);
+    else if (const std::optional<JobId> pardoned = job_of_line(line, pardon_seal(seal)))
+      jobs.erase(*pardoned);
+    next = at + burial_bytes;
   }
   return jobs;
 }
@@ -87,13 +136,11 @@ void merge(Deed& deed, Deed part) {
 
 DeedFile deed_file_in(ByteView rest, JobId job, std::optional<ClusterId> cluster) {
   DeedFile contents{.cluster = cluster};
-  const ByteView signature = bytes_of(Head::signature);
-  while ((rest = {std::ranges::search(rest, signature).begin(), rest.end()}).size() >= sizeof(Head)) {
-    const std::uint64_t bytes = load<Head>(rest.data()).bytes;
-    // A last page with too great a length is damaged too: it could not be read once another follows it.
-    auto page =
-        stored::decode<Page>(rest.subspan(sizeof(Head), bytes <= rest.size() - sizeof(Head) ? bytes : 0));
-    rest = rest.subspan(page ? sizeof(Head) + bytes : 1);
+  const ByteView mark = std::as_bytes(std::span(std::string_view("TWST")));  // of stored::encode
+  while (!(rest = {std::ranges::search(rest, mark).begin(), rest.end()}).empty()) {
+    const std::size_t bytes = size_of_page(rest);
+    auto page = stored::decode<Page>(rest.first(bytes));
+    rest = rest.subspan(page ? bytes : 1);
     if (!page || page->job != job) continue;
     if (!contents.cluster) contents.cluster = page->cluster;
     contents.foreign |= page->cluster != contents.cluster;

@@ -15,6 +15,9 @@ constexpr std::size_t burial_bytes = 33;
 // A note counts only under the seal that it was written with.
 constexpr std::uint64_t burial_seal(ClusterId cluster, Opening opening) { return cluster ^ opening; }
 Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal);
+// Appended to the notes, these take back the earlier ones of those jobs.
+Bytes pardon_lines(const std::set<JobId>& jobs, std::uint64_t seal);
+// A line with one damaged byte still counts.
 std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal);
 
 std::string deed_name(JobId job);

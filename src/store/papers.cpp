@@ -10,6 +10,7 @@ static_assert(file_bytes_max <= platform::Disk::unshared_bytes_max);
 constexpr std::size_t unwritten_bytes_max = 16 * MiB;
 constexpr std::size_t reads_max = 8;
 constexpr std::size_t sector_bytes = 4 * KiB;
+constexpr std::uint64_t burial_bytes_each_listing = 4 * KiB;  // that are reread, on average
 // Papers may use the room that chunks leave free, but not the last of it.
 constexpr std::uint64_t room_left_bytes = 16 * KiB;
 
@@ -77,11 +78,12 @@ void Papers::on_listing(const Log::Listing& listing) {
   burials_unread_ |= burials_size_ != burials_listed_size_;
   burials_due_ = true;
 
-  // One file is read again each time, so that damage is found and mended.
+  // One deed is read again each time, and the notes as their size allows, so that damage is found and mended.
   if (std::exchange(listed_, true)) {
     const auto turn = there.upper_bound(scrubbed_);
     scrubbed_ = turn == there.end() ? 0 : *turn;
-    if (turn == there.end()) burials_unread_ = true;
+    burials_credit_bytes_ += burial_bytes_each_listing;
+    burials_unread_ |= burials_credit_bytes_ >= burials_listed_size_;
     if (turn != there.end()) check(*turn);
   }
   next();
@@ -117,11 +119,18 @@ void Papers::file(JobId job, Deed deed) {
 }
 
 void Papers::bury(JobId job) {
-  if (!buried_.insert(job).second) return;
+  // A pardon may be on its way to the disk, so the note is then written again behind it.
+  if (pardons_.erase(job) == 0 && !buried_.insert(job).second) return;
   unrecorded_.insert(job);
   if (sizes_.contains(job)) unwanted_.insert(job);
   // Many come at once, and share a sync.
   if (!std::exchange(burials_due_, true)) later_([this] { next(); });
+}
+
+void Papers::pardon(JobId job) {
+  if (!buried_.contains(job) || !pardons_.insert(job).second) return;
+  burials_due_ = true;
+  next();
 }
 
 void Papers::next() {
@@ -129,7 +138,7 @@ void Papers::next() {
     if (std::exchange(burials_unread_, false)) {
       load_burials();
     } else if (std::exchange(burials_due_, false)) {
-      write_burials();
+      pardons_.empty() ? write_burials() : write_pardons();
     } else if (!unwanted_.empty()) {
       remove(unwanted_.extract(unwanted_.begin()).value());
     } else if (!unwritten_.empty() && loaded_) {
@@ -155,20 +164,25 @@ void Papers::load_burials() {
   const auto take = [this](ByteView bytes) {
     std::set<JobId> found = burials_in(bytes, seal_);
     burials_size_ = bytes.size();
+    const std::size_t unrecorded = unrecorded_.size();
     if (!burials_unsure_) unrecorded_.clear();
     std::ranges::set_difference(buried_, found, std::inserter(unrecorded_, unrecorded_.end()));
+    burials_lost_ |= unrecorded_.size() > unrecorded;
     burials_due_ = true;
     const std::size_t before = buried_.size();
     buried_.merge(found);
     if (buried_.size() > before) changed_();
   };
+  burials_credit_bytes_ = 0;
+  burials_flawed_ &= burials_listed_size_ > 0;
   if (burials_listed_size_ == 0 && burials_size_.value_or(0) == 0) return take({});
   busy_ = true;
+  platform_.disk.uncache(burials_name, 0, file_bytes_max);
   const auto on_read = [this, take](const Salvage& got) {
     // What cannot be read is noted again, but a file of which nothing can be read does not grow for ever.
     if (got.whole || !got.bytes.empty() || burials_listed_size_ < 2 * sector_bytes) take(got.bytes);
-    if (!got.whole && burials_listed_size_ > 0)
-      burials_size_.reset();  // so the next listing has it read again
+    burials_flawed_ = !got.whole && burials_listed_size_ > 0;
+    if (burials_flawed_) burials_size_.reset();  // so the next listing has it read again
     finish();
   };
   if (std::exchange(has_synced_burials_, true)) return read_file(platform_.disk, burials_name, on_read);
@@ -194,6 +208,22 @@ void Papers::write_burials() {
     if (burials_size_) *burials_size_ += bytes;
     burials_unsure_ = !synced;
     if (synced) std::erase_if(unrecorded_, [&](JobId job) { return jobs.contains(job); });
+    burials_lost_ &= !synced;
+  });
+}
+
+// If this fails, the jobs stay buried, and the coordinator asks again.
+void Papers::write_pardons() {
+  burials_due_ = true;
+  if (shelf_.log().failing()) return pardons_.clear();
+  append(burials_name, pardon_lines(pardons_, seal_), [this, jobs = pardons_](bool synced) {
+    for (const JobId job : jobs) {
+      if (pardons_.erase(job) == 0 || !synced) continue;
+      buried_.erase(job);
+      unrecorded_.erase(job);
+      unwanted_.erase(job);
+    }
+    changed_();
   });
 }
 

@@ -20,6 +20,8 @@ class Papers {
   const std::map<JobId, Filed>& filed() const { return filed_; }
   const std::set<JobId>& buried() const { return buried_; }
   bool has_noted_burials() const { return unrecorded_.empty(); }
+  bool has_unread_burials() const { return burials_flawed_; }
+  bool has_lost_burials() const { return burials_lost_ && !unrecorded_.empty(); }
   bool may_have(JobId job) const { return filed_.contains(job) || flawed_.contains(job); }
   // While it does not, every deed is doubted. Each stays so until it has been read again.
   void set_disk_counts(bool counts);
@@ -32,6 +34,8 @@ class Papers {
   void check(JobId job);
   // Notes for good that the job was deleted, and then removes its deed.
   void bury(JobId job);
+  // Takes back that note. Best effort: the job leaves buried() once that is synced.
+  void pardon(JobId job);
   // Finds the files that are new, changed or gone.
   void on_listing(const Log::Listing& listing);
 
@@ -40,6 +44,7 @@ class Papers {
   void finish();
   void load_burials();
   void write_burials();
+  void write_pardons();
   void load(JobId job);
   void write(JobId job, Deed deed);
   void add_pages(JobId job, Deed deed, Filed filed);
@@ -68,7 +73,11 @@ class Papers {
   std::size_t reads_ = 0;
 
   std::set<JobId> buried_, unrecorded_;  // the latter are not yet on the disk
+  std::set<JobId> pardons_;              // of buried_: those to be taken back
   std::optional<std::uint64_t> burials_size_;
+  std::uint64_t burials_credit_bytes_ = 0;  // for rereading them
+  bool burials_flawed_ = false;             // the last read failed, at least in part
+  bool burials_lost_ = false;               // some were no longer in the file
   std::uint64_t burials_listed_size_ = 0;
   bool burials_unread_ = false, burials_due_ = false, has_synced_burials_ = false;
   bool burials_unsure_ = false;  // the last write failed, so what can be read may yet not be durable

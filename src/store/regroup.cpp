@@ -20,6 +20,7 @@ struct Listed {
   std::set<std::string> names, unreadable;
   std::set<JobId> deeds, jobs;  // the latter have a deed, chunks or seeds here, or are about to
   std::uint64_t bytes = 0;
+  std::uint64_t serial = 0;  // of its last disk list, under any seal
 };
 
 Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
@@ -30,6 +31,7 @@ Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
     for (const auto& [name, size, edition] : *files) {
       listed.names.insert(name);
       listed.bytes += size;
+      if (is_list(name)) listed.serial = std::max(listed.serial, serial_named_by(name));
       if (const auto job = deed_named_by(name)) listed.deeds.insert(*job);
       if (const auto job = job_named_by(name))
         listed.jobs.insert(name.ends_with(seeds_suffix) ? seeds_id(*job) : *job);
@@ -62,11 +64,19 @@ Result<> add_to(const Listed& listed, const std::string& name, ByteView bytes) {
 
 bool is_whole(const Deed& deed) { return !deed.definition.empty() && !deed.record.empty(); }
 
+// A deletion is noted on two disks wherever there are two to be had, so only one file may be done without.
 Result<std::vector<std::set<JobId>>> read_burials(std::span<Listed> all, std::uint64_t seal) {
   std::vector<std::set<JobId>> noted;
   TW_TRY(read_each(all, burials_name,
                    [&](ByteView file) { return !noted.emplace_back(burials_in(file, seal)).empty(); }));
-  return noted;
+  std::vector<std::string> unread;
+  for (const Listed& listed : all)
+    if (listed.unreadable.contains(burials_name))
+      unread.push_back(listed.folder->name() + "/" + burials_name);
+  if (unread.size() < 2) return noted;
+  return failure(
+      fmt::format("cannot read {}; they may alone note a deletion, so mend those files, or remove them",
+                  fmt::join(unread, ", ")));
 }
 
 Result<std::vector<Drains>> read_drains(std::span<Listed> all, ClusterId cluster) {
@@ -82,13 +92,27 @@ std::set<JobId> all_of(const std::vector<std::set<JobId>>& sets) {
   return jobs;
 }
 
-// Returns the jobs that were deleted.
-Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t staying, std::uint64_t seal) {
+// Returns the jobs that were deleted. Notes from before a job's last restore are taken back: see Stamp.
+Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t staying, ClusterId cluster,
+                                       std::uint64_t seal) {
   const auto noted = read_burials(all, seal);
   TW_TRY(noted);
-  std::set<JobId> buried = all_of(*noted);
+  std::map<JobId, std::uint64_t> last_noted;
+  for (std::size_t index = 0; index < all.size(); ++index)
+    for (const JobId job : (*noted)[index]) last_noted[job] = std::max(last_noted[job], all[index].serial);
+  std::set<JobId> buried;
+  for (const auto& [job, serial] : last_noted) {
+    std::uint64_t affirmed = 0;
+    TW_TRY(read_each(all, deed_name(job), [&, id = job](ByteView file) {
+      affirmed = std::max(affirmed, deed_file_in(file, id, cluster).deed.stamp.affirmed);
+      return true;
+    }));
+    if (affirmed <= serial) buried.insert(job);
+  }
   for (std::size_t index = 0; index < staying; ++index) {
-    std::set<JobId> news;
+    std::set<JobId> news, pardoned;
+    std::ranges::set_difference((*noted)[index], buried, std::inserter(pardoned, pardoned.end()));
+    if (!pardoned.empty()) TW_TRY(add_to(all[index], burials_name, pardon_lines(pardoned, seal)));
     std::ranges::set_difference(buried, (*noted)[index], std::inserter(news, news.end()));
     if (!news.empty()) TW_TRY(add_to(all[index], burials_name, burial_lines(news, seal)));
   }
@@ -124,17 +148,44 @@ Result<> spread_deed(JobId job, std::span<Listed> all, std::size_t staying, Clus
   return {};
 }
 
+// A list that is damaged or unreadable may name disks that no other does, unless a later one is sound. But
+// one beside a sound list was torn as it was written, and so nothing rests on it.
+Result<DiskList> read_last_list(std::span<Listed> all, std::uint64_t seal) {
+  DiskList last{.version = {.founding = seal}};
+  std::map<std::uint64_t, std::string> lost;  // by serial, with what is wrong
+  for (const Listed& listed : all) {
+    std::map<std::uint64_t, std::string> damaged;
+    bool has_sound = false;
+    for (const std::string& name : listed.names) {
+      const std::optional<std::uint64_t> serial = list_named_by(name, seal);
+      if (!serial) continue;
+      const Result<Bytes> file = listed.folder->read(name);
+      std::optional<DiskList> list = file ? list_in(*file, seal) : std::nullopt;
+      if (!file) lost[*serial] = file.error().message;
+      if (!list) damaged[*serial] = fmt::format("{}/{} is damaged", listed.folder->name(), name);
+      has_sound |= list.has_value();
+      if (list && list->version.serial > last.version.serial) last = std::move(*list);
+    }
+    if (!has_sound) lost.merge(damaged);
+  }
+  if (lost.empty() || lost.rbegin()->first <= last.version.serial) return last;
+  return failure(
+      lost.rbegin()->second +
+      "; it lists the cluster's disks, so mend that file, or if all their folders are here, remove it");
+}
+
 // Lists those that stay, and any disk that was listed and is not here, since that may know better. A folder
 // that is new gets its identity now, as it may be given all that there is of a job.
 Result<> spread_list(std::span<Listed> all, std::size_t staying, std::uint64_t seal) {
-  DiskList list{.version = {.founding = seal}};
+  Result<DiskList> last = read_last_list(all, seal);
+  TW_TRY(last);
+  DiskList& list = *last;
   std::vector<DiskId> ids(all.size());
   for (std::size_t index = 0; index < all.size(); ++index) {
     for (const std::string& name : all[index].names) {
       if (format_named_by(name) && ids[index] == 0) ids[index] = std::strtoull(name.c_str(), nullptr, 16);
-      if (list_named_by(name, seal) <= list.version.serial) continue;
-      list = list_in(all[index].folder->read(name).value_or(Bytes()), seal).value_or(list);
     }
+    list.version.serial = std::max(list.version.serial, all[index].serial);
   }
   for (const DiskId disk : ids) list.disks.erase(disk);
   const std::uint64_t salt =
@@ -221,6 +272,7 @@ bool is_paper(const std::string& name) {
 Result<> check_papers(IdleFolders folders, ClusterId cluster, Opening opening) {
   std::vector<Listed> all;
   TW_TRY(list_into(all, folders));
+  TW_TRY(read_last_list(all, burial_seal(cluster, opening)));
   TW_TRY(read_drains(all, cluster));
   const auto buried = read_burials(all, burial_seal(cluster, opening)).map(all_of);
   TW_TRY(buried);
@@ -271,7 +323,8 @@ Result<> regroup(IdleFolders staying, IdleFolders leaving, ClusterId cluster, Op
   std::vector<Listed> all;
   TW_TRY(list_into(all, staying));
   TW_TRY(list_into(all, leaving));
-  const Result<std::set<JobId>> buried = spread_burials(all, staying.size(), burial_seal(cluster, opening));
+  const Result<std::set<JobId>> buried =
+      spread_burials(all, staying.size(), cluster, burial_seal(cluster, opening));
   TW_TRY(buried);
   TW_TRY(spread_drains(all, staying.size(), cluster));
   std::set<JobId> jobs;

@@ -242,7 +242,8 @@ void Shelf::write(ChunkKey key, const SharedView& chunk) {
   log_.write(key.job, chunk, [this, key, chunk](Result<Place> place) {
     if (!place) return answer_waiters(key, {Kind::refused, place.error().message});
     Entry entry = Entry::of(chunk.view(), std::move(*place));
-    if (write_check_.has_seen_damage()) {
+    // Until the first scan has ended, it is not known whether the disk has damaged anything before.
+    if (write_check_.has_seen_damage() || !checked_) {
       return write_check_.check(key, entry, [this, key, entry](WriteCheck::Finding finding) {
         if (finding == WriteCheck::Finding::intact) return admit(key, entry, {});
         log_.leave(entry.place.file);

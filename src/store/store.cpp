@@ -69,7 +69,16 @@ struct Store::Parts final : platform::Network::Receiver {
   }
   void on_broken(platform::Peer peer) override { courier.on_broken(peer); }
 
+  // A restore may go by a view from before the drain began.
+  bool is_barred_by_drain(const Ticket& ticket) const {
+    return ticket.confirmed && view && self < view->members.size() &&
+           view->members[self].service == membership::Service::draining &&
+           shelf.readable(ticket.key) == nullptr;
+  }
+
   void handle(platform::Peer from, const Put& put) {
+    if (is_barred_by_drain(put.ticket))
+      return answer(from, put.ticket, {Verdict::Kind::refused, "it is draining"});
     checker.check(
         put.ticket, platform.network.keep(put.chunk), [this, from, ticket = put.ticket](SharedView chunk) {
           shelf.put(ticket, std::move(chunk),
@@ -272,6 +281,8 @@ void Store::drop_seeds(JobId job) {
 void Store::file(JobId job, Deed deed) {
   // A deed is filed as its job is taken, and as it ends: when its seeds, and its results, are whole.
   for (const JobId id : {seeds_id(job), job}) parts_->manifest.note(id);
+  if (const ListState list = list_state(); list.is_read && deed.stamp.affirmed > list.last_serial())
+    parts_->papers.pardon(job);
   parts_->papers.file(job, std::move(deed));
 }
 
@@ -296,7 +307,10 @@ ListState Store::list_state() const {
           .version = list().version,
           .is_synced = parts_->list.is_synced(),
           .has_jobs = !deeds().empty() || !buried().empty(),
-          .predates_lists = parts_->list.predates_lists()};
+          .predates_lists = parts_->list.predates_lists(),
+          .lost_serial = parts_->list.lost_serial(),
+          .has_unread_notes = parts_->papers.has_unread_burials(),
+          .is_damaged = parts_->list.is_damaged() || parts_->papers.has_lost_burials()};
 }
 
 std::vector<JobId> Store::jobs() const {

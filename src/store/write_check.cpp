@@ -31,9 +31,10 @@ std::string WriteCheck::fault() const {
 }
 
 void WriteCheck::check(ChunkKey key, const Entry& entry, std::function<void(Finding)> done) {
-  checks_.push_back({platform_.clock.now() + read_after, key, entry.place, entry.bytes, entry.fingerprint,
-                     std::move(done)});
-  if (checks_.size() == 1) alarm_->set(read_after);
+  const platform::Duration delay = has_seen_damage_ ? platform::Duration(read_after) : 0s;
+  checks_.push_back(
+      {platform_.clock.now() + delay, key, entry.place, entry.bytes, entry.fingerprint, std::move(done)});
+  if (checks_.size() == 1) alarm_->set(delay);
 }
 
 void WriteCheck::read_first() {
@@ -53,6 +54,7 @@ void WriteCheck::finish_first(Finding finding) {
   checks_.pop_front();
   if (!checks_.empty())
     alarm_->set(std::max<platform::Duration>(0s, checks_.front().due - platform_.clock.now()));
+  has_seen_damage_ |= finding == Finding::damaged;
   if (finding == Finding::damaged && !std::exchange(failed_at_, platform_.clock.now())) {
     platform_.log.warn("store: its disk damaged a new chunk");
     platform_.disk.append(mark_name, SharedView(Bytes(1, std::byte{'\n'})), [](const Result<>&) {});

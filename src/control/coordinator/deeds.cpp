@@ -31,6 +31,13 @@ Stamp stamp_of(const JobStatus& status) {
   }
 }
 
+Stamp stamp_of(const JobRecord& record) {
+  Stamp stamp = stamp_of(record.status);
+  stamp.affirmed = record.affirmed;
+  stamp.former_ids = static_cast<std::uint32_t>(record.status.former_ids.size());
+  return stamp;
+}
+
 bool has(const store::Filed& filed, Stamp stamp) {
   return filed.defined && !filed.doubted && !stamp.replaces(filed.stamp);
 }
@@ -47,6 +54,7 @@ void Deeds::report(NodeId node, JobId id, const store::Filed& filed) {
   }
   kept.settled.reset();
   unjudged_.insert(id);
+  if (filed.stamp.rank == Rank::deleted) noted_.insert(id);
 }
 
 void Deeds::forget(NodeId node) {
@@ -58,30 +66,72 @@ void Deeds::forget(NodeId node) {
 
 const JobRecord* Deeds::recorded(JobId id) const { return book_.was_dropped(id) ? nullptr : book_.find(id); }
 
+bool Deeds::is_void(JobId id, const store::Filed& filed) const {
+  if (filed.stamp.rank != Rank::deleted) return false;
+  const JobRecord* record = recorded(id);
+  if (record != nullptr && record->status.state == JobState::deleted) return false;
+  return (record != nullptr && record->affirmed > filed.stamp.affirmed) ||
+         std::ranges::any_of(jobs_.at(id).filed, [&](const auto& each) {
+           return each.second.stamp.rank != Rank::deleted &&
+                  each.second.stamp.affirmed > filed.stamp.affirmed;
+         });
+}
+
+std::set<NodeId> Deeds::with_void_notes() const {
+  std::set<NodeId> nodes;
+  for (const JobId id : noted_) {
+    if (recorded(id) == nullptr && !is_returning(id)) continue;
+    for (const auto& [node, filed] : jobs_.at(id).filed)
+      if (is_void(id, filed)) nodes.insert(node);
+  }
+  return nodes;
+}
+
 // A deletion counts even if the node that told of it has gone since.
 Stamp Deeds::best(JobId id) const {
   Stamp best;
   if (!jobs_.contains(id)) return best;
   bool defined = recorded(id) != nullptr;
   for (const auto& [node, filed] : jobs_.at(id).filed) {
+    if (is_void(id, filed)) continue;
     if (filed.stamp.rank == Rank::deleted) return filed.stamp;
     if (!nodes_.view().alive(node)) continue;
     defined |= filed.defined;
-    if (filed.stamp.rank > best.rank) best = filed.stamp;
+    if (filed.stamp.rank > best.rank || filed.stamp.revises(best)) best = filed.stamp;
   }
   return defined ? best : Stamp();
 }
 
 // While the registry has a job, it alone decides whether a finished one is done.
 bool Deeds::is_returning(JobId id) const {
-  const Rank kept = best(id).rank;
+  const Stamp kept = best(id);
   const JobRecord* record = recorded(id);
-  if (record == nullptr) return kept != Rank::none;
-  return kept > Rank::finished && kept > stamp_of(record->status).rank;
+  if (record == nullptr) return kept.rank != Rank::none;
+  return kept.rank > Rank::finished && record->status.state != JobState::deleted &&
+         kept.replaces(stamp_of(*record));
+}
+
+bool Deeds::is_any_reviving() const {
+  return std::ranges::any_of(returning_, [this](JobId id) { return best(id).rank != Rank::deleted; });
 }
 
 bool Deeds::is_stranded(JobId id) const {
-  return recorded(id) == nullptr && is_on_a_living_node(id) && !is_returning(id);
+  return recorded(id) == nullptr && is_on_a_living_node(id) && !is_returning(id) && !is_superseded(id);
+}
+
+bool Deeds::is_superseded(JobId id) const {
+  const std::optional<JobId> copy = recorded(id) == nullptr ? book_.restored_from(id) : std::nullopt;
+  if (!copy || book_.find(*copy)->is_open() || is_returning(id)) return false;
+  const JobStatus& done = book_.find(*copy)->status;
+  return !jobs_.contains(id) || std::ranges::all_of(jobs_.at(id).filed, [&](const auto& each) {
+    const Stamp& stamp = each.second.stamp;  // which left out the sums, up to 0.11.0
+    return stamp.rank != Rank::done || stamp.results == done.results() || stamp.results == done.digest->low;
+  });
+}
+
+bool Deeds::is_revised(JobId id) const {
+  return safety(id, stamp_of(*book_.find(id)), &membership::View::alive).copies >=
+         std::min(safety(id).copies, 2U);
 }
 
 std::set<JobId> Deeds::stranded() const {
@@ -243,6 +293,7 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   bool settled = true;
   const auto offer = [&](NodeId node, bool is_keeper) {
     store::Filed filed = kept.filed.contains(node) ? kept.filed.at(node) : store::Filed();
+    if (is_void(id, filed)) filed = {};
     const bool is_long_shot = filed.doubted && !census.nodes[node].status.disk.fault.empty();
     filed.defined = !is_keeper || (filed.defined && !filed.doubted);
     if (has(filed, stamp)) return;
@@ -255,9 +306,14 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   };
   const std::vector<NodeId> nodes = keepers(kept, job, stamp);
   for (const NodeId node : nodes) offer(node, true);
-  if (stamp.rank > Rank::finished) {
-    for (const NodeId node : witnesses(kept, id, nodes)) offer(node, false);
+  std::vector<NodeId> others =
+      stamp.rank > Rank::finished ? witnesses(kept, id, nodes) : std::vector<NodeId>();
+  for (const auto& [node, filed] : kept.filed) {
+    if (is_void(id, filed) && census.view.alive(node) &&
+        std::ranges::count(nodes, node) + std::ranges::count(others, node) == 0)
+      others.push_back(node);
   }
+  for (const NodeId node : others) offer(node, false);
   if (whole.nodes.empty() && part.nodes.empty()) return settled && !kept.short_since;
 
   const SharedBytes definition = whole.nodes.empty() ? nullptr : book_.definition(id);
@@ -296,7 +352,7 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
 void Deeds::spread(const Supervisor& job) {
   const JobRecord* record = recorded(job.id());
   if (record == nullptr || record->status.state == JobState::deleted || returning_.contains(job.id())) return;
-  const Stamp stamp = stamp_of(record->status);
+  const Stamp stamp = stamp_of(*record);
   const std::tuple state{stamp, nodes_.view().version,
                          job.catalog().holder_changes() + seeds_.holder_changes(job.id()) + sites_.changes()};
   const Kept& kept = jobs_[job.id()];
@@ -309,7 +365,8 @@ bool Deeds::spread_ending(const Supervisor& job, const JobStatus& ending) {
   if (is_returning(job.id())) return false;
   JobRecord record = *book_.find(job.id());
   record.status = ending;
-  const Stamp stamp{Rank::finished, stamp_of(ending).results};
+  Stamp stamp = stamp_of(record);
+  stamp.rank = Rank::finished;
   send(job, record, stamp);
   return may_confirm(job.id(), stamp, &membership::View::stays);
 }
@@ -325,6 +382,11 @@ void Deeds::review() {
     if (jobs_.at(id).filed.empty() && (record == nullptr || record->status.state == JobState::deleted))
       jobs_.erase(id);
   }
+  std::erase_if(noted_, [this](JobId id) {
+    return !jobs_.contains(id) || std::ranges::none_of(jobs_.at(id).filed, [](const auto& each) {
+      return each.second.stamp.rank == Rank::deleted;
+    });
+  });
   std::erase_if(returning_, [this](JobId id) { return !is_returning(id); });
 }
 
@@ -352,11 +414,15 @@ void Deeds::restore() {
 void Deeds::fetch(JobId id) {
   if (!jobs_.contains(id) || (!fetches_.contains(id) && fetches_.size() >= fetches_max)) return;
   const Census census = nodes_.census();
-  const Rank rank = best(id).rank;
-  const bool has_record = fetches_.contains(id) && fetches_.at(id).stamp.rank >= rank;
+  const Stamp sought = best(id);
+  const auto will_do = [&](const Stamp& stamp) {
+    return stamp.rank >= sought.rank && !sought.revises(stamp);
+  };
+  const bool has_record = fetches_.contains(id) && will_do(fetches_.at(id).stamp);
   std::vector<NodeId> sources;
   for (const auto& [node, filed] : jobs_.at(id).filed) {
-    if (census.view.alive(node) && (has_record ? filed.defined : filed.stamp.rank == rank))
+    if (census.view.alive(node) &&
+        (has_record ? filed.defined : filed.stamp.rank == sought.rank && will_do(filed.stamp)))
       sources.push_back(node);
   }
   if (sources.empty()) return;
@@ -386,7 +452,9 @@ void Deeds::on_fetched(FetchedDeed fetched) {
 void Deeds::take(JobId id, const Fetch& got) {
   const JobRecord* record = recorded(id);
   if (is_returning(id)) {
-    if (!got.kept || got.stamp.rank < best(id).rank || (record == nullptr && !got.definition)) return;
+    if (!got.kept || got.stamp.rank < best(id).rank || best(id).revises(got.stamp) ||
+        (record == nullptr && !got.definition))
+      return;
     book_.restore(
         *got.kept, record == nullptr ? got.definition : nullptr, [this, id](const Result<>& written) {
           if (!written) return;

@@ -46,9 +46,17 @@ class Deeds {
   // Whether nodes know better than the registry, which is about to be put right.
   bool is_returning(JobId id) const;
   bool is_any_returning() const { return !returning_.empty(); }
+  bool is_any_reviving() const;  // is returning, and not as a deletion
   // The registry lacks it, and living nodes know of it, but too little to give it back.
   bool is_stranded(JobId id) const;
   std::set<JobId> stranded() const;
+  // The registry lacks it, but has a done copy from a back-up, whose results no node contradicts.
+  bool is_superseded(JobId id) const;
+  // Whether enough deeds have the record as it is now, with what a restore has added.
+  bool is_revised(JobId id) const;
+  // Those that note the deletion of a job that was restored since. They get no newer disk list until they
+  // have taken that back, since the list dates their notes.
+  std::set<NodeId> with_void_notes() const;
 
  private:
   struct Sent {
@@ -74,6 +82,7 @@ class Deeds {
   };
 
   const JobRecord* recorded(JobId id) const;
+  bool is_void(JobId id, const store::Filed& filed) const;
   store::Stamp best(JobId id) const;
   Safety safety(JobId id, store::Stamp stamp, Counted counted) const;
   Duration short_for(JobId id, store::Stamp stamp) const;
@@ -98,6 +107,7 @@ class Deeds {
   std::set<JobId> unjudged_;             // reported since the last pulse
   std::uint64_t judged_view_ = 0;
   std::set<JobId> returning_;
+  std::set<JobId> noted_;  // some node has reported a note of their deletion
   std::map<JobId, Fetch> fetches_;
   std::size_t jobs_sent_ = 0, bytes_sent_ = 0, long_shots_ = 0;  // in this pulse
 };

@@ -62,7 +62,7 @@ void Desk::on_request(platform::Peer from, Request request) {
   } else if (cancellation != nullptr && supervisors_.contains(cancellation->job) &&
              !deeds_.is_returning(cancellation->job)) {
     cancel(ticket, cancellation->job);
-  } else if (deletion != nullptr &&
+  } else if (deletion != nullptr && !deeds_.is_superseded(deletion->job) &&
              (book_.find(deletion->job) != nullptr || book_.is_damaged(deletion->job) ||
               deeds_.is_returning(deletion->job) || deeds_.is_on_a_living_node(deletion->job))) {
     erase(ticket, *deletion);
@@ -116,7 +116,7 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   if (std::holds_alternative<ask::Cluster>(question) && disks_.knows_jobs() && deeds_.is_any_returning() &&
       waited < linger_max * 10)
     return false;
-  if (id && book_.is_damaged(*id)) {
+  if (id && book_.is_damaged(*id) && !deeds_.is_superseded(*id)) {
     reply(ticket, Error{Error::Kind::failure,
                         fmt::format("the record of job {} is damaged in etcd, and no living node has it: "
                                     "start the nodes that hold its results, or delete it",
@@ -132,7 +132,7 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
     return true;
   }
   const auto* status = std::get_if<ask::Status>(&question);
-  if (status != nullptr && status->seen && record == nullptr) {
+  if (status != nullptr && status->seen && record == nullptr && !book_.restored_from(*id)) {
     reply(
         ticket,
         not_now(fmt::format("etcd has lost job {}, and no living node has it: start the nodes that are away",
@@ -146,6 +146,15 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
       // A former id serves for reading, unless it was deleted here. The status tells the client the new one.
       if (const auto restored = status != nullptr ? book_.restored_from(*id) : std::nullopt)
         return try_to_answer(ticket, ask::Status{.job = *restored, .exact = status->exact});
+      if (disks_.may_lack_disks() && !book_.restored_from(*id)) {
+        reply(ticket,
+              Error{Error::Kind::failure,
+                    fmt::format("no node that is here knows job {}, but etcd is new, and no data folder "
+                                "listed the cluster's disks: start all the other nodes, or if there "
+                                "are none, run `tidewright forget --absent`",
+                                job_id_text(*id))});
+        return true;
+      }
       reply(ticket, deny(*id));
     } else if (outlook_.registry_lost) {
       reply(ticket, not_now(outlook_.trouble), false);
@@ -213,7 +222,8 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   if (deleted) return deny(id);
 
   const Supervisor& supervisor = supervisors_.at(id);
-  if (std::holds_alternative<ask::Submit>(question)) return judge_submission(supervisor, waited);
+  if (const auto* submission = std::get_if<ask::Submit>(&question))
+    return submission->backed_up ? judge_copy(*submission, waited) : judge_submission(supervisor, waited);
   if (const auto* status = std::get_if<ask::Status>(&question)) {
     if (status->linger && waited < linger_max && !has_ended(supervisor.state())) return std::nullopt;
     return status_of(supervisor, nodes_.census());

@@ -58,6 +58,7 @@ class Desk {
   void cancel(const Ticket& ticket, JobId id);
   void erase(const Ticket& ticket, const ask::Delete& question);
   std::optional<Answer> judge_submission(const Supervisor& job, Duration waited);
+  std::optional<Answer> judge_copy(const ask::Submit& found, Duration waited);
   bool have_holders_confirmed(JobId id, const Census& census);
   std::optional<Answer> judge_cancellation(JobId id, Duration waited) const;
   std::optional<Answer> judge_service(const ask::SetService& change, Duration waited) const;

@@ -44,11 +44,23 @@ void Desk::take_backed_up(const Ticket& ticket, const ask::Submit& submission) {
   if (*copy != nullptr ? deeds_.is_returning((*copy)->status.id)
                        : outlook_.gathering || deeds_.is_any_returning())
     return reply(ticket, not_now("the nodes are still telling which jobs they hold"));
-  if (*copy != nullptr) return reply(ticket, JobStatus{.id = (*copy)->status.id});
+  if (*copy != nullptr)
+    return wait(ticket, ask::Submit{.job = (*copy)->status.id, .backed_up = submission.backed_up});
   if (!outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
   book_.submit(submission, nodes_.census(), [this, ticket, id = submission.job](const Result<>& written) {
     reply(ticket, written ? Answer(JobStatus{.id = id}) : written.error());
   });
+}
+
+// The copy that a restore has found is confirmed only once etcd and its deeds say so. Then every id of the
+// back-up leads to it, and no earlier deletion can end it.
+std::optional<Answer> Desk::judge_copy(const ask::Submit& found, Duration waited) {
+  if (disks_.is_written() && book_.affirm(found.job, *found.backed_up, disks_.serial()) &&
+      deeds_.is_revised(found.job))
+    return JobStatus{.id = found.job};
+  if (waited < fresh_for) return std::nullopt;
+  return not_now(outlook_.trouble.empty() ? "the job's record is not yet on two nodes' disks"
+                                          : outlook_.trouble);
 }
 
 Answer Desk::find(const JobKey& key) const {
@@ -103,6 +115,11 @@ void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
   if (record != nullptr && record->status.state == JobState::deleted &&
       !(record->dropped && (deeds_.is_returning(question.job) || deeds_.is_stranded(question.job)))) {
     return question.repeated ? wait(ticket, awaited) : reply(ticket, deny(question.job));
+  }
+  // What is left of a life that this one has replaced would otherwise be a lost job again.
+  for (const JobId former : record != nullptr ? record->status.former_ids : std::vector<JobId>()) {
+    if ((deeds_.is_on_a_living_node(former) || book_.is_damaged(former)) && deeds_.is_superseded(former))
+      book_.end({.id = former, .state = JobState::deleted}, [](Result<>) {});
   }
   book_.end({.id = question.job, .state = JobState::deleted}, [this, ticket, awaited](Result<> written) {
     written ? wait(ticket, awaited) : reply(ticket, written.error());

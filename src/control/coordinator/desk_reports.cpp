@@ -100,7 +100,7 @@ job::ClusterShape Desk::shape() const {
 std::string Desk::name_lost_jobs() const {
   std::set<JobId> lost = deeds_.stranded();
   for (const JobId id : book_.damaged())
-    if (!deeds_.is_returning(id)) lost.insert(id);
+    if (!deeds_.is_returning(id) && !deeds_.is_superseded(id)) lost.insert(id);
   if (lost.empty()) return "";
   return fmt::format("{}: start the nodes that hold its results, or delete it (job {}{})", lost_jobs_warning,
                      job_id_text(*lost.begin()),
@@ -128,6 +128,9 @@ ClusterStatus Desk::cluster(JobId first_job) const {
     status.awaited = disks_.awaited();
     return status;
   }
+  status.lists_all_jobs = !outlook_.registry_lost && !deeds_.is_any_returning() &&
+                          tenure_.held_at() > platform_.clock.now() - fresh_for;
+  if (std::string damage = disks_.damage(); !damage.empty()) status.warnings.push_back(std::move(damage));
   if (std::string lost = name_lost_jobs(); !lost.empty()) status.warnings.push_back(std::move(lost));
   if (tenure_.held_at() <= platform_.clock.now() - fresh_for) status.deleted = book_.deleted(first_job);
   std::multimap<std::uint64_t, JobStatus> by_place;

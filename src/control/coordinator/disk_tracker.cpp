@@ -119,7 +119,9 @@ DiskTracker::Survey DiskTracker::survey() const {
     if (is_news(disk.list.version)) found.with_news.push_back(node);
     if (!census.nodes[node].has_told_notes) continue;
     found.heard.try_emplace(member.disk, member.address);
-    found.has_jobs |= disk.list.has_jobs;
+    found.has_jobs |= disk.list.has_jobs || disk.list.lost_serial > 0 || disk.list.has_unread_notes;
+    found.lost_serial = std::max(found.lost_serial, disk.list.lost_serial);
+    found.with_unread_notes += disk.list.has_unread_notes ? 1 : 0;
     found.predates_lists |= disk.list.has_jobs && disk.list.predates_lists;
   }
   return found;
@@ -130,7 +132,27 @@ store::DiskAddresses DiskTracker::awaited() const {
   store::DiskAddresses disks = record_.list.disks;
   for (const auto& [disk, address] : survey().heard) disks.erase(disk);
   for (const DiskId disk : record_.forgotten) disks.erase(disk);
+  disks.erase(unknown_disks);
   return disks;
+}
+
+// Whether a file that cannot be read may say what no other does: a later list, or a deletion. That is noted
+// on two disks wherever there are two to be had, so one bad file alone hides none.
+bool DiskTracker::hides_news(const Survey& found) const {
+  const std::size_t noters = record_.list.disks.size() > 2 ? 2 : 1;
+  return !is_damage_given_up_ && (found.lost_serial > std::max(serial(), least_serial_) ||
+                                  (is_reviving_ && found.with_unread_notes > 0 &&
+                                   found.with_unread_notes + record_.forgotten.size() >= noters));
+}
+
+std::string DiskTracker::damage() const {
+  const Census census = nodes_.census();
+  std::vector<NodeId> damaged;
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if (census.view.alive(node) && census.nodes[node].status.disk.list.is_damaged) damaged.push_back(node);
+  if (damaged.empty() || nodes_.alive() >= damaged.size() + 2) return "";
+  return fmt::format("the list of disks or of deleted jobs is damaged, and has too few copies (node {})",
+                     damaged.front());
 }
 
 void DiskTracker::review(const Signs& signs) {
@@ -138,24 +160,33 @@ void DiskTracker::review(const Signs& signs) {
   const Knowledge before = knowledge_;
   is_reviewed_ = true;
   is_informed_ = signs.is_informed;
+  is_reviving_ = signs.is_reviving;
   is_fetching_ = !found.with_news.empty();
   if (is_fetching_) fetch(found.with_news);
   const bool has_gone_back = std::exchange(saw_lapse_, false) || signs.is_behind;
-  if (record_.is_settled && (is_fetching_ || (has_gone_back && has_list()))) {
+  if (record_.is_settled &&
+      (is_fetching_ || ((has_gone_back || found.lost_serial > serial()) && has_list()))) {
     platform_.log.warn("the nodes know more than etcd, so every listed disk must report");
     record_.is_settled = false;
     is_changed_ = true;
   }
 
-  may_make_first_ |= found.predates_lists && !signs.is_gathering && found.heard.size() >= nodes_moved_;
+  const bool is_guess =
+      !may_make_first_ && found.predates_lists && !signs.is_gathering && found.heard.size() >= nodes_moved_;
   const bool is_complete =
-      record_.is_settled || (!is_fetching_ && (has_list() ? awaited().empty() : may_make_first_));
+      record_.is_settled ||
+      (!is_fetching_ && !hides_news(found) && (has_list() ? awaited().empty() : may_make_first_ || is_guess));
+  if (is_complete && !record_.is_settled && !has_list() && is_guess && nodes_moved_ == 0)
+    record_.list.disks.try_emplace(unknown_disks);
+  if (is_complete && found.lost_serial > serial())
+    least_serial_ = std::max(least_serial_, found.lost_serial + 1);
   may_make_first_ = false;
   // Until then a new list could hide a later one, on a disk that has yet to report.
   if (is_complete && (signs.is_informed || !record_.is_settled) && amend(found, signs)) issue();
   if (is_complete && !signs.is_behind) is_changed_ |= !std::exchange(record_.is_settled, true);
-  needs_sponsor_ =
-      record_.newcomers.size() < record_.list.disks.size() && (found.has_sound_listed || !signs.is_informed);
+  is_damage_given_up_ &= !record_.is_settled;
+  needs_sponsor_ = record_.newcomers.size() + (may_lack_disks() ? 1 : 0) < record_.list.disks.size() &&
+                   (found.has_sound_listed || !signs.is_informed);
 
   if (is_complete && is_begun_)
     knowledge_ = record_.is_settled ? Knowledge::settled : Knowledge::restoring;
@@ -164,7 +195,7 @@ void DiskTracker::review(const Signs& signs) {
                                                                                 : Knowledge::unbegun;
   if (before < Knowledge::restoring && knows_jobs())
     platform_.log.info("all {} listed disks have reported", record_.list.disks.size());
-  if (knows_jobs() && is_written()) spread();
+  if (knows_jobs() && is_written()) spread(signs);
   if (knowledge_ == Knowledge::awaiting && !is_fetching_) summon();
   tick();
 }
@@ -211,7 +242,8 @@ bool DiskTracker::amend(const Survey& found, const Signs& signs) {
   std::optional<bool> is_all_noted;
   std::erase_if(gone_since_, [&](const auto& each) { return found.present.contains(each.first); });
   for (const auto& [disk, address] : record_.list.disks) {
-    if (found.present.contains(disk)) continue;
+    if (found.present.contains(disk) || (disk == unknown_disks && !record_.forgotten.contains(disk)))
+      continue;
     const NodeId node = roster_.id_of(address);
     const bool is_forgotten =
         record_.forgotten.contains(disk) ||
@@ -254,13 +286,15 @@ void DiskTracker::issue() {
 }
 
 // Only once the registry has it, so a disk with a later one shows that the registry has gone back.
-void DiskTracker::spread() {
+void DiskTracker::spread(const Signs& signs) {
   const Census census = nodes_.census();
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
     const store::ListState& state = census.nodes[node].status.disk.list;
     if (!census.view.alive(node) || !state.is_read || state.version.serial >= record_.list.version.serial ||
         census.now < sent_until_[node])
+      continue;
+    if ((state.has_jobs && !census.nodes[node].has_told_notes) || signs.with_void_notes.contains(node))
       continue;
     sent_until_[node] = census.now + asked_again_after + census.pace.patience();
     nodes.push_back(node);
@@ -285,6 +319,8 @@ void DiskTracker::forget(const ask::ForgetDisks& request) {
     record_.forgotten.insert(disk);
     is_changed_ = true;
   }
+  if (request.unlisted && may_lack_disks()) is_changed_ |= record_.forgotten.insert(unknown_disks).second;
+  is_damage_given_up_ |= request.unlisted && !record_.is_settled;
   may_make_first_ |= request.unlisted && found.has_jobs && found.heard.size() == found.present.size();
   is_reviewed_ = false;
   on_change_();
@@ -302,6 +338,12 @@ std::string DiskTracker::trouble() const {
   if (!has_list() && !is_fetching_)
     return start + "no folder that is here lists the cluster's disks: start all the other nodes" + remedy;
   const store::DiskAddresses lacking = awaited();
+  if (lacking.empty() && !is_fetching_ && hides_news(survey())) {
+    return start +
+           "some folders' lists of disks or of deleted jobs cannot be read: mend those disks, or start all "
+           "the other nodes" +
+           remedy;
+  }
   if (lacking.empty()) return start + "the nodes are still telling which jobs they hold";
   std::vector<std::string> names;
   for (auto each = lacking.begin(); each != lacking.end() && names.size() < named_max; ++each)

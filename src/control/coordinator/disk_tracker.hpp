@@ -24,7 +24,9 @@ class DiskTracker {
     bool is_informed = false;            // it has heard the nodes that are running
     bool is_gathering = true;            // more may be about to join
     bool is_behind = false;              // a living node has a job, or an end, that the registry lacks
+    bool is_reviving = false;            // and no note that could be read deletes that job
     std::function<bool()> is_all_noted;  // safely, on living disks that are listed
+    std::set<NodeId> with_void_notes;    // see Deeds
   };
 
   // `nodes_moved` is for data folders of 0.13.0 and before, which have no list.
@@ -45,6 +47,13 @@ class DiskTracker {
   bool is_current() const { return knows_jobs() || (is_reviewed_ && !is_fetching_ && is_written()); }
   std::string trouble() const;  // empty if it knows the jobs
   store::DiskAddresses awaited() const;
+  // The first list was made of folders that had none, so a job that none of them knows may yet exist.
+  bool may_lack_disks() const {
+    return record_.list.disks.contains(unknown_disks) && !record_.forgotten.contains(unknown_disks);
+  }
+  // Empty unless damage leaves too few living disks with a sound list and sound notes.
+  std::string damage() const;
+  std::uint64_t serial() const { return record_.list.version.serial; }
 
   // Whether the node's notes count.
   bool is_listed(NodeId node) const;
@@ -57,22 +66,28 @@ class DiskTracker {
   void forget(const ask::ForgetDisks& request);
 
  private:
+  // In a list, it stands for disks that cannot be named. It is never awaited. Real ids are odd.
+  static constexpr DiskId unknown_disks = 2;
+
   // Of the living nodes.
   struct Survey {
     store::DiskAddresses present, heard;
     std::vector<NodeId> with_news;  // a list that may have disks which this one lacks
     bool has_jobs = false, predates_lists = false, has_sound_listed = false;
+    std::uint64_t lost_serial = 0;  // of the latest list that one has had, and cannot read
+    std::size_t with_unread_notes = 0;
   };
 
   Survey survey() const;
   bool is_news(store::DiskList::Version version) const;
+  bool hides_news(const Survey& found) const;
   bool has_list() const { return record_.list.version.serial > 0; }
   void load();
   void fetch(const std::vector<NodeId>& sources);
   void summon();
   bool amend(const Survey& found, const Signs& signs);
   void issue();
-  void spread();
+  void spread(const Signs& signs);
 
   platform::Platform platform_;
   Tenure& tenure_;
@@ -92,6 +107,8 @@ class DiskTracker {
   bool is_due_ = false;                        // a change that waits for its turn
   bool needs_sponsor_ = true;                  // newcomers count only once a listed disk has synced the list
   bool may_make_first_ = false;                // list, of the disks that are here
+  bool is_reviving_ = false;                   // as in the last Signs
+  bool is_damage_given_up_ = false;            // by `forget --absent`, until the registry is settled
   std::set<store::DiskList::Version> merged_;  // of other foundings
   std::uint64_t least_serial_ = 0;             // that outranks those
   store::DiskList::Version noted_;

@@ -13,7 +13,7 @@ constexpr std::size_t piece_bytes = 512 * KiB;
 constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
-constexpr std::size_t former_ids_max = 16;
+constexpr std::size_t former_ids_max = 1000;
 constexpr std::uint64_t all_definitions_bytes_max = 5 * GiB;
 constexpr std::uint64_t all_bytes_max = 7 * GiB;   // with earlier versions' seeds: well within etcd's quota
 constexpr std::uint64_t margin_bytes = 512 * KiB;  // for jobs' ends, deletions and etcd's own entries
@@ -77,10 +77,17 @@ const JobStatus& status_when_done(const JobRecord& record) {
   return record.backed_up ? *record.backed_up : record.status;
 }
 
-// The first tells which jobs are copies of one, and the latest are those that users know.
-std::vector<JobId> ids_so_far(const JobStatus& backed_up) {
-  std::vector<JobId> ids = backed_up.former_ids;
-  ids.push_back(backed_up.id);
+// The former ids of `job`, with all that `backed_up` has had. The first tells which jobs are copies of one,
+// so an original that learns of its copies lists itself. The latest are those that users know.
+std::vector<JobId> ids_so_far(const JobStatus& job, const JobStatus& backed_up) {
+  std::vector<JobId> ids = job.former_ids;
+  const auto add = [&](JobId id) {
+    if (id == job.id || std::ranges::count(ids, id) > 0) return;
+    if (ids.empty() && id != backed_up.first_id()) ids.push_back(backed_up.first_id());
+    ids.push_back(id);
+  };
+  std::ranges::for_each(backed_up.former_ids, add);
+  add(backed_up.id);
   if (ids.size() > former_ids_max) ids.erase(ids.begin() + 1, ids.end() - (former_ids_max - 1));
   return ids;
 }
@@ -341,7 +348,7 @@ void JobBook::submit(const ask::Submit& submission, const Census& census, Done d
                    .priority = job.priority};
   record.place = ++last_place_;
   record.outline = outline_of(job);
-  if (submission.backed_up) record.status.former_ids = ids_so_far(*submission.backed_up);
+  if (submission.backed_up) record.status.former_ids = ids_so_far(record.status, *submission.backed_up);
   // A rival submission must find these before the write lands.
   record.backed_up = entries_[id].record.backed_up = submission.backed_up;
   record.key = entries_[id].record.key = submission.key;
@@ -405,6 +412,16 @@ void JobBook::stop(const JobStatus& status, Uncounted uncounted, Done done) {
   record.uncounted = std::move(uncounted.disks);
   record.legs_confirmed = uncounted.legs_confirmed;
   write(record, {}, std::move(done));
+}
+
+bool JobBook::affirm(JobId id, const JobStatus& backed_up, std::uint64_t list_serial) {
+  JobRecord record = *find(id);
+  std::vector<JobId> ids = ids_so_far(record.status, backed_up);
+  if (ids.size() == record.status.former_ids.size() && record.affirmed >= list_serial) return true;
+  record.status.former_ids = std::move(ids);
+  record.affirmed = std::max(record.affirmed, list_serial);
+  write(record, {}, [](Result<>) {});
+  return false;
 }
 
 void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done) {

@@ -47,6 +47,9 @@ class JobBook {
   void stop(const JobStatus& status, Uncounted uncounted, Done done);
   // With the outcomes, if it is done. Any job can be deleted, even one that the registry lacks.
   void end(const JobStatus& status, Done done, const Bytes& outcomes = {});
+  // A restore has found this job to be a copy of `backed_up`. Records that one's ids, and `list_serial` as in
+  // store::Stamp::affirmed. Returns whether the registry has both already.
+  bool affirm(JobId id, const JobStatus& backed_up, std::uint64_t list_serial);
   // Writes what nodes have kept. The definition may be null if the registry has the job.
   void restore(const KeptRecord& kept, SharedBytes definition, Done done);
 

@@ -108,7 +108,7 @@ void Nodes::follow(Roster& roster) {
   std::vector<NodeId> free_ids;
   for (NodeId node = 0; node < lines_.size(); ++node) {
     Service service = roster.service(node);
-    if (service == Service::forgotten && view().alive(node)) {
+    if (service == Service::forgotten && view().alive(node) && !roster.is_passing(node)) {
       service = Service::serving;
       if (roster.coming_service(node) == Service::forgotten) roster.set_service(node, service);
     }

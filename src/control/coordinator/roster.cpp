@@ -175,6 +175,7 @@ void Roster::load() {
     waiting_ = false;
     if (!entries) return;
     revision_ = services_revision_ = 0;
+    passing_.clear();
     const std::vector<std::string> before = addresses_;
     for (const auto& entry : *entries) {
       if (entry.key == keys::roster) {
@@ -270,8 +271,10 @@ void Roster::extend(std::vector<std::string> newcomers) {
   auto newcomer = newcomers.begin();
   for (const NodeId node : std::exchange(free_ids_, {})) {
     if (newcomer == newcomers.end() || coming_service(node) != membership::Service::forgotten) continue;
-    // The newcomer has the old address's serial, so that the sum of those in a view never falls.
-    serials[*newcomer] = service_serial(node);
+    // The newcomer's serial is above any that a view has had for the old address. So the sum of those in a
+    // view never falls, and no node takes the change for the sign of a new registry.
+    serials[*newcomer] = service_serial(node) + 1;
+    passing_.insert(node);
     serials.erase(addresses[node]);
     services.erase(addresses[node]);
     addresses[node] = *newcomer++;

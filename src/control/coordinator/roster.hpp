@@ -32,6 +32,8 @@ class Roster {
 
   // The ids that newcomers may take: every living node should have heard that they are forgotten.
   void set_free_ids(std::vector<NodeId> ids) { free_ids_ = std::move(ids); }
+  // A write that gives this id to a newcomer is under way, or in doubt. Its old holder must stay forgotten.
+  bool is_passing(NodeId node) const { return passing_.contains(node); }
 
   membership::Service service(NodeId node) const;  // as the registry has it
   // It is written soon, and is meanwhile the coming one.
@@ -96,6 +98,7 @@ class Roster {
   std::vector<std::string> addresses_;
   std::map<std::string, NodeId> ids_;
   std::vector<NodeId> free_ids_;
+  std::set<NodeId> passing_;
   Services services_;
   Serials serials_;
   std::map<std::string, Change> changes_;

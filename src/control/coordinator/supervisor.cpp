@@ -66,6 +66,7 @@ void Supervisor::set_record(const JobRecord& record) {
   was_restored_ |= record.restored;
   uncounted_ = {record.uncounted, record.legs_confirmed};
   if (is_stranded()) recorded_.share_done = record.status.share_done;
+  recorded_.former_ids = record.status.former_ids;
   if (record.status.state == recorded_.state) return;
   recorded_ = record.status;
   state_ = recorded_.state;

@@ -65,7 +65,7 @@ TEST(Restores, NoNoteOfAFormerIdEndsTheJob) {
   EXPECT_TRUE(is_denied(cluster.ask(ask::Status{100})));
   const JobStatus status = cluster.status(200);
   EXPECT_EQ(status.state, JobState::paused);
-  EXPECT_EQ(status.former_ids.size(), 16U);
+  EXPECT_EQ(status.former_ids.size(), 20U);
   EXPECT_EQ(status.first_id(), 1U);
   EXPECT_EQ(status.former_ids.back(), 100U);
 }
