@@ -167,6 +167,10 @@ Result<> check_data_folder(const fs::path& data) {
     const auto format = store::format_named_by(at->path().filename().string());
     if (format) TW_TRY(stored::check_format(*format, data.string()));
   }
+  if (error && error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory)
+    return tl::unexpected(
+        Error{platform::is_bad_path(error.value()) ? Error::Kind::bad_input : Error::Kind::failure,
+              "cannot list " + data.string() + ": " + error.message()});
   return {};
 }
 

@@ -178,9 +178,8 @@ class LocalNodes {
 
 std::vector<Process> processes_in(const fs::path& folder, const Process::Census& census = {}) {
   std::vector<Process> processes;
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(folder, ignored))
-    processes.emplace_back(entry.path(), census);
+  if (!fs::is_directory(folder)) return processes;
+  for (const auto& entry : fs::directory_iterator(folder)) processes.emplace_back(entry.path(), census);
   return processes;
 }
 
@@ -402,7 +401,7 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
 
 Result<> down(const fs::path& given) {
   std::error_code ignored;
-  if (!fs::exists(cluster_file_in(given), ignored) && !fs::exists(given / "nodes", ignored)) {
+  if (!fs::exists(cluster_file_in(given)) && !fs::exists(given / "nodes")) {
     const Result<bool> ended =
         end_homeless(fs::weakly_canonical(fs::absolute(given) / "nodes", ignored).parent_path());
     TW_TRY(ended);

@@ -37,8 +37,7 @@ Result<Locks> lock(const fs::path& folder) {
 }
 
 bool has_other_links(const fs::path& path) {
-  std::error_code ignored;
-  return fs::is_regular_file(fs::symlink_status(path, ignored)) && fs::hard_link_count(path) > 1;
+  return fs::is_regular_file(fs::symlink_status(path)) && fs::hard_link_count(path) > 1;
 }
 
 // A back-up of hard links has the very lock that its cluster takes.
@@ -165,8 +164,7 @@ std::optional<std::pair<fs::path, ClusterFile>> successor_of(fs::path file, cons
                                                              const fs::path& root) {
   std::optional<std::pair<fs::path, ClusterFile>> last;
   while (file.extension() == ".before") file.replace_extension();
-  for (std::error_code ignored; file.extension() != ".before" || fs::exists(file, ignored);
-       file += ".before") {
+  for (; file.extension() != ".before" || fs::exists(file); file += ".before") {
     const Result<ClusterFile> later = load_private(file);
     if (!later || later->id() != old.id() || later->generation <= (last ? last->second : old).generation)
       continue;
@@ -179,9 +177,9 @@ std::optional<std::pair<fs::path, ClusterFile>> successor_of(fs::path file, cons
 // FILE.before, with as many more suffixes as it takes to overwrite no cluster's only keys. A file may go if
 // it is the old one itself, or if `next` takes its cluster over.
 fs::path place_for_old_file(fs::path place, const ClusterFile& old, const ClusterFile& next) {
-  for (std::error_code ignored;;) {
+  for (;;) {
     place += ".before";
-    if (!fs::exists(place, ignored)) return place;
+    if (!fs::exists(place)) return place;
     const Result<ClusterFile> other = load_private(place);
     if (!other || other->id() != next.id()) continue;
     if (other->credentials.key == old.credentials.key ||

@@ -25,12 +25,11 @@ Result<> check_has_deeds(const fs::path& data) {
 }
 
 std::optional<fs::path> data_folder_below(const fs::path& folder, int levels = 3) {
-  std::error_code error;
-  for (fs::directory_iterator at(folder, error), end; !error && at != end && levels > 0;
-       at.increment(error)) {
-    if (::access(at->path().c_str(), R_OK | X_OK) != 0) continue;
-    if (is_data_folder(at->path())) return at->path();
-    if (auto found = data_folder_below(at->path(), levels - 1)) return found;
+  if (levels == 0 || !fs::is_directory(folder)) return std::nullopt;
+  for (const fs::path& entry : fs::directory_iterator(folder)) {
+    if (::access(entry.c_str(), R_OK | X_OK) != 0 && platform::is_bad_path(errno)) continue;
+    if (is_data_folder(entry)) return entry;
+    if (auto found = data_folder_below(entry, levels - 1)) return found;
   }
   return std::nullopt;
 }

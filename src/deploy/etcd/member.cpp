@@ -67,11 +67,17 @@ auto refusal(const fs::path& data, const std::string& whose) {
       data.string(), whose));
 }
 
+// True also if that cannot be told, so that the next step reads the path, and fails.
+bool may_exist(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(path, error) || error;
+}
+
 // 0.4.0 wrote no label, but kept its cluster's keys beside the data. A file that is cut short tells nothing.
 Result<bool> has_other_keys(const fs::path& folder, const platform::Credentials& own) {
   for (const auto& [name, ours] :
        {std::pair("certificate.pem", &own.certificate), std::pair("key.pem", &own.private_key)}) {
-    if (std::error_code ignored; !fs::exists(folder / name, ignored)) return false;
+    if (!may_exist(folder / name)) return false;
     const Result<std::string> text = platform::read_text(folder / name);
     if (!text) return unavailable(text.error().message);
     if (text->find("-----END") != std::string::npos) return !ours->starts_with(*text);
@@ -167,8 +173,7 @@ Result<> EtcdMember::check_folder() const {
     const auto label = read_label(data);
     TW_TRY(label);
     bool foreign = *label && (*label)->cluster != own_label().cluster;
-    std::error_code ignored;
-    if (!*label && fs::exists(data / "member", ignored)) {
+    if (!*label && may_exist(data / "member")) {
       const Result<bool> by_keys = has_other_keys(process_.folder(), cluster_.credentials);
       TW_TRY(by_keys);
       foreign = *by_keys;
@@ -207,8 +212,7 @@ Result<> EtcdMember::check_jobs(const std::function<Result<std::vector<std::stri
   if (read_label(data).value_or(std::nullopt)) return {};
   auto own = Database::read(data, std::numeric_limits<std::uint64_t>::max()).first_jobs;
   // Only a log that has its beginning has the first jobs.
-  std::error_code ignored;
-  if (own ? own->empty() : fs::exists(data / "member/wal/0000000000000000-0000000000000000.wal", ignored))
+  if (own ? own->empty() : may_exist(data / "member/wal/0000000000000000-0000000000000000.wal"))
     own = first_jobs_in_log(data).value_or(std::vector<std::string>());
   if (!own || own->empty()) return {};
   const auto theirs = known();
@@ -319,10 +323,7 @@ void EtcdMember::note_quorum(bool in_it) {
   seats_.clear();
 }
 
-bool EtcdMember::has_old_data() const {
-  std::error_code ignored;
-  return fs::exists(old_data(), ignored);
-}
+bool EtcdMember::has_old_data() const { return may_exist(old_data()); }
 
 Result<> EtcdMember::drop_old_data() {
   TW_TRY(check_founding(owner().founding));
@@ -349,8 +350,10 @@ Result<> EtcdMember::begin_new_data(std::uint64_t token) {
   // While there is old data, the copy has not been checked. So the oldest goes along with it.
   if (has_old_data() && !old_data_is_better() && DataFolder::read(old_data()).has_history()) {
     const fs::path older = all_old_data().back(), kept = process_.data() / older.filename();
-    std::error_code ignored;
-    if (!fs::exists(kept, ignored)) TW_TRY(move_data(fs::exists(older, ignored) ? older : old_data(), kept));
+    std::error_code error;
+    const bool is_kept = fs::exists(kept, error);
+    if (error) return unavailable("cannot read " + kept.string() + ": " + error.message());
+    if (!is_kept) TW_TRY(move_data(may_exist(older) ? older : old_data(), kept));
   }
   TW_TRY(keep_only_better_data());
   const bool worth_keeping = DataFolder::read(process_.data()).has_history();
