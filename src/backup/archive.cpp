@@ -66,9 +66,10 @@ Shards Entry::results() const {
 }
 
 Shards Entry::seeds() const {
-  const std::uint32_t pieces = job.engine == TIDEWRIGHT_VERSION ? control::seed_pieces_of(job) : 0;
-  return {.job = status.id, .of_seeds = true, .end = pieces, .legs = 1};
+  return {.job = status.id, .of_seeds = true, .end = control::seed_pieces_of(job), .legs = 1};
 }
+
+bool Entry::needs_seeds() const { return job.engine == TIDEWRIGHT_VERSION; }
 
 Result<Entry> read_entry(const Place& place, const std::string& folder) {
   const std::string path = place.inside(folder).path_of(entry_name);
@@ -145,7 +146,7 @@ Result<> PackWriter::finish() {
 
 tl::unexpected<Error> PackReader::damaged() const {
   return bad_input(folder_.path_of(pack_.name(of_seeds_)) +
-                   " is damaged; if a cluster still has the job, remove that file and run `backup` again");
+                   " is damaged; if a cluster still has the job, `backup` writes it again");
 }
 
 Result<> PackReader::open_next() {
@@ -158,7 +159,8 @@ Result<> PackReader::open_next() {
   Result<std::optional<Bytes>> bytes = reads_.front().second.get();
   reads_.pop_front();
   TW_TRY(bytes);
-  const SharedView all(std::move(*bytes).value_or(Bytes()));
+  if (!*bytes) return bad_input(folder_.path_of(pack_.name(of_seeds_)) + " is missing");
+  const SharedView all(std::move(**bytes));
   chunks_.clear();
   for (ByteView rest = all.view(); !rest.empty(); rest = rest.subspan(chunks_.back().size())) {
     const std::optional<store::ChunkHeader> header = store::read_header(rest);

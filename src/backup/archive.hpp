@@ -31,7 +31,9 @@ struct Entry {
   Bytes outcomes;  // as store::Outcomes reads them
 
   Shards results() const;
-  Shards seeds() const;  // none if this version would never trace the job again
+  Shards seeds() const;
+  // Only the version that began a job traces it again. Back-ups of other jobs are whole without seeds.
+  bool needs_seeds() const;
   void fields(auto& visit) {
     visit(1, status);
     visit(2, job);
@@ -86,6 +88,7 @@ class PackReader {
   PackReader(Place folder, bool of_seeds, std::vector<Pack> packs)
       : folder_(std::move(folder)), of_seeds_(of_seeds), unread_(std::move(packs)) {}
   Result<SharedView> take(std::uint64_t number, const Proof& proof);
+  const Pack& last_opened() const { return pack_; }
 
  private:
   Result<> open_next();

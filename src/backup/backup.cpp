@@ -4,6 +4,7 @@
 
 #include "backup/copied_folders.hpp"
 #include "backup/errands.hpp"
+#include "backup/scrub.hpp"
 #include "base/stored.hpp"
 #include "control/health.hpp"
 #include "control/seed_pieces.hpp"
@@ -31,9 +32,10 @@ Result<Entry> entry_of(client::Client& client, JobId id) {
   return entry;
 }
 
-// Returns how many bytes it added. Only a listing of this process's own says that the shards are there.
-Result<std::uint64_t> copy_lacking(Workforce& workforce, const Place& folder, const Shards& all,
-                                   std::uint64_t shard_bytes) {
+// Returns how many bytes it added. Only a listing of this process's own says that the shards are there. If
+// any were there before, they may have rotted since, so all are reread.
+Result<std::uint64_t> copy_lacking(client::Client& client, Workforce& workforce, const Place& folder,
+                                   const Shards& all, std::uint64_t shard_bytes) {
   std::optional<std::uint64_t> had;
   for (int round = 0; all.end > 0; ++round) {
     const auto files = folder.files();
@@ -41,7 +43,11 @@ Result<std::uint64_t> copy_lacking(Workforce& workforce, const Place& folder, co
     const Packs packs(*files, all);
     had = had.value_or(packs.bytes());
     const std::vector<std::uint32_t> lacking = packs.lacking_shards();
-    if (lacking.empty()) return packs.bytes() - std::min(*had, packs.bytes());
+    if (lacking.empty()) {
+      const Result<std::uint64_t> mended = *had > 0 ? scrub(folder, all, packs, &client) : 0;
+      TW_TRY(mended);
+      return *mended + packs.bytes() - std::min(*had, packs.bytes());
+    }
     if (round == 2) return failure(folder.root() + " lacks files that were just written there");
     if (round == 1) workforce.do_without_nodes("it does not see all that the nodes wrote");
     TW_TRY(workforce.copy({folder.root(), all}, lacking, shard_bytes));
@@ -49,12 +55,31 @@ Result<std::uint64_t> copy_lacking(Workforce& workforce, const Place& folder, co
   return 0;
 }
 
+// Nothing repairs the seeds of another version's job, so the cluster may have lost them.
+Result<bool> has_all_seeds(client::Client& client, const Shards& seeds) {
+  const Result<control::Locations> where = client.locate(seeds.job, 0, seeds.end, true);
+  TW_TRY(where);
+  std::set<std::uint32_t> pieces;
+  for (const control::Locations::Copy& copy : where->copies) pieces.insert(copy.shard);
+  return pieces.size() == seeds.end;
+}
+
+Result<> check_whole(const Place& folder, const Entry& entry, const Shards& all) {
+  const auto files = folder.files();
+  TW_TRY(files);
+  const Packs packs(*files, all);
+  if (packs.lacking_shards().empty()) return scrub(folder, all, packs, nullptr).map([](std::uint64_t) {});
+  if (all.of_seeds && !entry.needs_seeds()) return {};
+  return failure(folder.root() + " is unfinished, or some of its files are missing or cut short");
+}
+
 Result<std::optional<std::uint64_t>> back_up_job(client::Client& client, Workforce& workforce,
                                                  const Place& place, const JobStatus& done) {
   const Place folder = place.inside(folder_of(done));
   std::uint64_t added = 0;
   Result<Entry> entry = read_entry(place, folder_of(done));
-  if (!entry && entry.error().kind == Error::Kind::bad_input) {
+  if (entry ? entry->status.former_ids.size() < done.former_ids.size()
+            : entry.error().kind == Error::Kind::bad_input) {
     entry = entry_of(client, done.id);
     TW_TRY(entry);
     const Bytes bytes = stored::encode(*entry);
@@ -66,7 +91,19 @@ Result<std::optional<std::uint64_t>> back_up_job(client::Client& client, Workfor
   const std::uint64_t shard_bytes = entry->status.stored_bytes / entry->job.shards();
   for (const auto& [shards, bytes] :
        {std::pair(entry->results(), shard_bytes), {entry->seeds(), control::seed_piece_bytes}}) {
-    const Result<std::uint64_t> more = copy_lacking(workforce, folder, shards, bytes);
+    if (shards.of_seeds && shards.end > 0 && !entry->needs_seeds()) {
+      const Result<bool> has_all = has_all_seeds(client, shards);
+      TW_TRY(has_all);
+      if (!*has_all) {
+        TW_TRY(check_whole(folder, *entry, shards));
+        fmt::print(stderr,
+                   "tidewright: warning: the living nodes lack seeds of job {}, which only Tidewright {} "
+                   "could use\n",
+                   job_id_text(done.id), entry->job.engine);
+        continue;
+      }
+    }
+    const Result<std::uint64_t> more = copy_lacking(client, workforce, folder, shards, bytes);
     TW_TRY(more);
     added += *more;
   }
@@ -79,12 +116,8 @@ Result<std::optional<std::uint64_t>> back_up_job(client::Client& client, Workfor
 Result<> check_whole(const Place& place, const std::string& folder) {
   const Result<Entry> entry = read_entry(place, folder);
   TW_TRY(entry);
-  const auto files = place.inside(folder).files();
-  TW_TRY(files);
-  for (const Shards& all : {entry->results(), entry->seeds()}) {
-    if (!Packs(*files, all).lacking_shards().empty())
-      return failure(place.path_of(folder) + " is unfinished, or some of its files are missing or cut short");
-  }
+  for (const Shards& all : {entry->results(), entry->seeds()})
+    TW_TRY(check_whole(place.inside(folder), *entry, all));
   return {};
 }
 
@@ -139,7 +172,7 @@ Result<> back_up(client::Client& client, const Place& place, const std::set<JobI
     Result<control::ClusterStatus> cluster = client.cluster_status();
     TW_TRY(cluster);
     if (!cluster->knows_jobs) return unavailable(cluster->trouble);
-    doubt = cluster->trouble;
+    if (!cluster->lists_all_jobs) doubt = cluster->trouble;
     for (const std::string& warning : cluster->warnings)
       if (warning.starts_with(control::lost_jobs_warning)) doubt = warning;
     for (JobStatus& status : cluster->jobs) {
@@ -151,6 +184,7 @@ Result<> back_up(client::Client& client, const Place& place, const std::set<JobI
     }
   }
   TW_TRY(read_manifest(place));
+  // Nothing there is replaced or removed, so a neighbouring folder that cannot be listed is no obstacle.
   if (const auto copies = data_folders_in(place); copies && !copies->empty())
     return bad_input(place.root() + " holds data folders of nodes; give the back-up a folder of its own");
   TW_TRY(place.create());

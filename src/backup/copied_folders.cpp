@@ -57,9 +57,8 @@ Result<std::vector<fs::path>> data_folders_in(const Place& place) {
 Result<CopiedFolders> CopiedFolders::open(const std::vector<fs::path>& folders) {
   CopiedFolders copies;
   for (const fs::path& folder : folders) {
-    const auto files = Place(folder).files();
-    TW_TRY(files);
-    for (const auto& [name, size] : *files) {
+    for (const fs::path& file : fs::directory_iterator(folder)) {
+      const std::string name = file.filename();
       if (const std::optional<std::uint32_t> format = store::format_named_by(name))
         TW_TRY(stored::check_format(*format, folder));
       if (const std::optional<JobId> job = store::deed_named_by(name))
@@ -69,18 +68,20 @@ Result<CopiedFolders> CopiedFolders::open(const std::vector<fs::path>& folders) 
     }
   }
   // Notes are sealed with their cluster's id, which only a deed or the cluster file gives.
-  std::set<store::ClusterId> clusters;
   for (const JobId job : copies.jobs()) {
     for (const fs::path& path : paths_of(copies.deeds_, job)) {
       const auto file = read_deed(path, job);
       if (!file || !file->cluster) continue;
-      clusters.insert(*file->cluster);
+      copies.clusters_.insert(*file->cluster);
       break;
     }
   }
-  for (const store::ClusterId cluster : clusters)
-    for (const fs::path& folder : folders)
-      copies.deleted_.merge(deploy::deletions_in(folder, cluster, 0).value_or(std::set<JobId>()));
+  for (const store::ClusterId cluster : copies.clusters_) {
+    for (const fs::path& folder : folders) {
+      Result<std::set<JobId>> noted = deploy::deletions_in(folder, cluster, 0);
+      noted ? copies.deleted_.merge(*noted) : void(copies.all_notes_read_ = tl::unexpected(noted.error()));
+    }
+  }
   return copies;
 }
 
@@ -93,10 +94,13 @@ std::set<JobId> CopiedFolders::jobs() const {
 
 CopiedJob CopiedFolders::job(JobId id) const {
   CopiedJob found{id, deleted_.contains(id)};
+  if (!deleted_.contains(id) && !all_notes_read_) found.is_deleted = tl::unexpected(all_notes_read_.error());
   store::Deed deed;
   std::string trouble;
   for (const fs::path& path : paths_of(deeds_, id)) {
     Result<store::DeedFile> file = read_deed(path, id);
+    if (file && file->cluster && !clusters_.contains(*file->cluster))
+      found.is_deleted = failure(path.string() + " could not be read at first, so run this again");
     file ? store::merge(deed, std::move(file->deed)) : void(trouble = file.error().message);
   }
   const auto kept = stored::decode<control::KeptRecord>(deed.record);
@@ -120,6 +124,7 @@ CopiedJob CopiedFolders::job(JobId id) const {
 void CopiedFolders::Chunks::add_file(const fs::path& file) {
   std::error_code error;
   const std::uint64_t size = fs::file_size(file, error);
+  if (error) trouble_ = fmt::format("cannot read {}: {}", file.string(), error.message());
   const ByteView signature = bytes_of(store::ChunkHeader::signature);
   std::uint64_t wanted = glance_bytes;
   for (std::uint64_t at = 0; !error && at + sizeof(store::ChunkHeader) <= size;) {
@@ -160,21 +165,23 @@ CopiedFolders::Chunks CopiedFolders::chunks_of(const Shards& all) const {
 Result<> CopiedFolders::Chunks::check_has_all() const {
   std::uint64_t next = 0;
   for (const Copy& copy : copies_) next += copy.number == next ? 1 : 0;
-  return next == all_.number_of(all_.end) ? Result<>() : lacking();
+  return next == all_.number_of(all_.end) ? Result<>() : lacking(trouble_);
 }
 
-tl::unexpected<Error> CopiedFolders::Chunks::lacking() const {
+tl::unexpected<Error> CopiedFolders::Chunks::lacking(const std::string& trouble) const {
   return bad_input(fmt::format(
       "some of its {} are intact in none of the folders; {}", all_.of_seeds ? "seeds" : "results",
-      trouble_.empty() ? "one may be missing, or have been copied before the job was done" : trouble_));
+      trouble.empty() ? "one may be missing, or have been copied before the job was done" : trouble));
 }
 
 Result<SharedView> CopiedFolders::Chunks::take(std::uint64_t number, const Proof& proof) const {
+  std::string trouble = trouble_;
   for (const Copy& copy : std::ranges::equal_range(copies_, number, {}, &Copy::number)) {
     Result<Bytes> bytes = platform::read_part(files_[copy.file], copy.offset, copy.bytes);
     if (bytes && proof(*bytes)) return SharedView(std::move(*bytes));
+    if (!bytes) trouble = bytes.error().message;
   }
-  return lacking();
+  return lacking(trouble);
 }
 
 }  // namespace tidewright::backup

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "backup/archive.hpp"
+#include "store/paper.hpp"
 
 namespace tidewright::backup {
 
@@ -13,8 +14,8 @@ Result<std::vector<std::filesystem::path>> data_folders_in(const Place& place);
 
 struct CopiedJob {
   JobId id = 0;
-  bool is_deleted = false;  // by the notes of some folder
-  bool may_be_done = true;  // unless its deeds say otherwise
+  Result<bool> is_deleted = false;  // by the notes of some folder; or why that cannot be told
+  bool may_be_done = true;          // unless its deeds say otherwise
   // The error completes "job ID: ", and says why it is not done, or cannot be read.
   Result<Entry> entry = failure("");
 };
@@ -40,7 +41,7 @@ class CopiedFolders {
       std::uint32_t file = 0, bytes = 0;
     };
     void add_file(const std::filesystem::path& file);
-    tl::unexpected<Error> lacking() const;
+    tl::unexpected<Error> lacking(const std::string& trouble) const;
 
     Shards all_;
     std::vector<std::filesystem::path> files_;
@@ -51,6 +52,8 @@ class CopiedFolders {
 
  private:
   std::set<JobId> deleted_;
+  std::set<store::ClusterId> clusters_;  // whose notes were looked for
+  Result<> all_notes_read_;
   std::multimap<JobId, std::filesystem::path> deeds_, results_, seeds_;
 };
 

@@ -17,7 +17,7 @@ constexpr std::uint64_t errands_each_worker = 2;
 constexpr platform::Duration checked_every = 2s;
 
 // `on_turn` tells the Scribe when the place is being waited for, since that may hang.
-Result<> run(client::Client& client, const Errand& errand, const std::stop_token& stop,
+Result<> run(client::Client& client, const Errand& errand, bool is_on_node, const std::stop_token& stop,
              const exports::OnTurn& on_turn) {
   const Place folder(errand.folder);
   const auto at_place = [&](const auto& work) {
@@ -34,7 +34,11 @@ Result<> run(client::Client& client, const Errand& errand, const std::stop_token
     PackReader reader(folder, false, errand.packs);
     Sender sender(client, *errand.restored_as, stop);
     const auto read = [&](std::uint64_t number, const Proof& proof) {
-      return at_place([&] { return reader.take(number, proof); });
+      return at_place([&] { return reader.take(number, proof); }).map_error([&](Error error) {
+        // A node may have another copy at that path, so only the client's own reading is final.
+        if (is_on_node) error.kind = Error::Kind::failure;
+        return error;
+      });
     };
     copied = walk(errand.shards, read, [&](std::uint64_t, SharedView chunk) {
                return sender.add(std::move(chunk));
@@ -62,7 +66,7 @@ exports::Scribe::ErrandRunner errand_runner(const std::filesystem::path& cluster
     if (!errand) return failure("it does not understand what it was asked");
     const auto client = client::Client::open(cluster_file);
     if (!client) return failure(client.error().message);
-    return run(**client, *errand, stop, on_turn);
+    return run(**client, *errand, true, stop, on_turn);
   };
 }
 
@@ -125,7 +129,7 @@ Result<> Workforce::copy(const Errand& whole, const std::vector<std::uint32_t>& 
   }
   for (const exports::BandRange range : ranges_of(shards, shard_bytes, 1)) {
     TW_TRY(check_not_deleted());
-    TW_TRY(run(client_, errand_of(range), {}, [](bool) {}));
+    TW_TRY(run(client_, errand_of(range), false, {}, [](bool) {}));
   }
   return {};
 }

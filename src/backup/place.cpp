@@ -41,8 +41,10 @@ Result<Place> Place::named(const std::string& text) {
                      "//...: a back-up lies in a folder, or at a URL that begins with s3:// or gs://");
   } else {
     root = fs::absolute(text);
-    if (std::error_code ignored; fs::exists(root, ignored) && !fs::is_directory(root, ignored))
-      return bad_input(text + " is not a folder");
+    std::error_code error;
+    const fs::file_status status = fs::status(root, error);
+    if (!fs::status_known(status)) return cannot("look up", root, error);
+    if (fs::exists(status) && !fs::is_directory(status)) return bad_input(text + " is not a folder");
   }
   while (root.size() > 1 && root.ends_with('/')) root.pop_back();
   return Place(std::move(root));
@@ -61,7 +63,7 @@ Result<std::vector<std::string>> Place::folders() const {
   const auto entries = entries_of(root_);
   TW_TRY(entries);
   for (const fs::directory_entry& entry : *entries)
-    if (std::error_code ignored; entry.is_directory(ignored)) names.push_back(entry.path().filename());
+    if (std::error_code error; entry.is_directory(error) || error) names.push_back(entry.path().filename());
   return names;
 }
 
@@ -78,7 +80,11 @@ Result<std::map<std::string, std::uint64_t>> Place::files() const {
   TW_TRY(entries);
   for (const fs::directory_entry& entry : *entries) {
     std::error_code error;
-    if (const std::uint64_t size = entry.file_size(error); !error) sizes[entry.path().filename()] = size;
+    if (entry.is_regular_file(error)) sizes[entry.path().filename()] = entry.file_size(error);
+    if (error == std::errc::no_such_file_or_directory)
+      sizes.erase(entry.path().filename());  // a draft that has just got its name
+    else if (error)
+      return cannot("read", entry.path(), error);
   }
   return sizes;
 }

@@ -23,6 +23,7 @@ class Place {
   Place inside(const std::string& folder) const { return Place(path_of(folder)); }
 
   // These four find nothing in a place that does not exist.
+  // What cannot be looked up may be a folder, so it is listed too. Reading it then gives the error.
   Result<std::vector<std::string>> folders() const;
   Result<std::map<std::string, std::uint64_t>> files() const;  // with their sizes
   Result<bool> has(const std::string& name) const;

@@ -22,6 +22,7 @@ constexpr platform::Duration reported_within = 10s, damage_known_within = 1s, st
 // A job that a back-up has whole, as far as can be told without reading its chunks.
 struct Source {
   Entry entry;
+  bool has_seeds = false;
   std::function<ChunkSource()> open_seeds;  // for one walk
   std::function<Result<>(JobId as, const std::vector<std::uint32_t>& shards)> bring;
 };
@@ -101,6 +102,7 @@ class Restorer {
 
   // Returns whether the cluster may have lacked them. Bad input if the back-up's are damaged.
   Result<bool> supply_seeds(const Source& source, JobId id, bool are_lacking) {
+    if (!source.has_seeds && !source.entry.needs_seeds()) return false;
     const Result<JobStatus> status = client_.status(id);
     if (!status) return unavailable(status.error().message);
     are_lacking |= !status->digest || (status->shortage && status->shortage->seed_copies == 0U);
@@ -191,7 +193,8 @@ Result<> restore_folder(Restorer& restorer, Workforce& workforce, const Place& p
   const auto bring = [&](JobId as, const std::vector<std::uint32_t>& shards) {
     return workforce.copy({folder.root(), all, as}, shards, packs.bytes() / all.end, &packs);
   };
-  return restorer.restore({std::move(*entry), open_seeds, bring});
+  const bool has_seeds = Packs(*files, entry->seeds()).lacking_shards().empty();
+  return restorer.restore({std::move(*entry), has_seeds, open_seeds, bring});
 }
 
 Result<> restore_copy(Restorer& restorer, client::Client& client, const CopiedFolders& copies, Entry entry) {
@@ -209,7 +212,7 @@ Result<> restore_copy(Restorer& restorer, client::Client& client, const CopiedFo
   const auto open_seeds = [&]() -> ChunkSource {
     return std::bind_front(&CopiedFolders::Chunks::take, &seeds);
   };
-  return restorer.restore({std::move(entry), open_seeds, bring});
+  return restorer.restore({std::move(entry), seeds.check_has_all().has_value(), open_seeds, bring});
 }
 
 // So that the cluster lists them as the original did. Entries may be large, so they are read again later.
@@ -247,10 +250,15 @@ Result<> restore_copies(Restorer& restorer, client::Client& client, const Place&
   const auto entry_of = [&](JobId id) { return copies->job(id).entry; };
   for (const JobId id : oldest_first(jobs.empty() ? copies->jobs() : jobs, entry_of)) {
     CopiedJob job = copies->job(id);
-    if (jobs.empty() && (job.is_deleted || !job.may_be_done)) {
+    if (jobs.empty() && job.may_be_done && !job.is_deleted) {
+      problems.note(id, job.is_deleted.error().message + "; or name the job to restore it all the same");
+      continue;
+    }
+    const bool is_deleted = job.is_deleted == true;
+    if (jobs.empty() && (is_deleted || !job.may_be_done)) {
       fmt::print(stderr, "tidewright: warning: job {} is left out, since {}\n", job_id_text(id),
-                 job.is_deleted ? "a folder notes it as deleted; name it to restore it all the same"
-                                : job.entry.error().message);
+                 is_deleted ? "a folder notes it as deleted; name it to restore it all the same"
+                            : job.entry.error().message);
       continue;
     }
     const Result<> restored = std::move(job.entry).and_then(
