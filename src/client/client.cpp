@@ -198,6 +198,7 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
     return unavailable(control::too_few_nodes_for(submission.job.copies, shape->nodes));
   submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
   TW_TRY(job::complete_plan(submission.job, *shape));
+  TW_TRY(job::check_secrets_can_be_hidden(submission.job));
   const auto sealed = [&](job::Job job) {
     job::hide_parameters(
         job, [&](auto& url) { return platform::sealed_url(url, connection_->cluster().credentials); });

@@ -7,6 +7,7 @@
 #include "export/netcdf_file.hpp"
 #include "export/parquet_file.hpp"
 #include "export/zarr_store.hpp"
+#include "platform/url.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -56,7 +57,8 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
   Attributes global = request.selection != nullptr ? provenance(job, *request.selection, digest, is_partial)
                                                    : provenance(job, request.range, digest, is_partial);
   global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
-  if (request.condition) global.emplace_back("tidewright_condition", *request.condition);
+  if (request.condition)
+    global.emplace_back("tidewright_condition", platform::without_secrets(*request.condition));
   TW_TRY(writer.finish(global));
   TW_TRY((*draft)->publish(job, request.overwrite));
   if (tally->prefixes > 0 && request.on_losses) request.on_losses(tally->prefixes);

@@ -204,13 +204,13 @@ Attributes provenance(const job::Job& job, const job::Digest& digest, bool parti
   const std::string text = platform::without_secrets(job::without_comments(job.text));
   Attributes attributes = {
       {"Conventions", "CF-1.11"},
-      {"title", job.name.empty() ? "trajectories" : job.name},
+      {"title", job.name.empty() ? "trajectories" : platform::without_secrets(job.name)},
       {"source", "Tidewright " + job.engine},
       {"history", fmt::format("{:%FT%TZ} exported by Tidewright {}", fmt::gmtime(std::time(nullptr)),
                               TIDEWRIGHT_VERSION)},
       {"tidewright_version", job.engine},
       {"tidewright_job", text},
-      {"tidewright_physics", builtin.empty() ? job.physics.source : builtin},
+      {"tidewright_physics", builtin.empty() ? platform::without_secrets(job.physics.source) : builtin},
       {"tidewright_members", static_cast<std::int32_t>(job.field.members)},
       {"tidewright_start", job.timeline.start},
       {"tidewright_digest", digest.hex()},

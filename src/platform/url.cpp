@@ -166,20 +166,29 @@ Result<> check_pattern(const std::string& pattern) {
 }
 
 std::string without_secrets(std::string text) {
-  if (text.find("://") == text.npos) return text;
   std::size_t quote = text.npos;  // braces may hold several URLs before it
   for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
-    const std::string_view before = std::string_view(text).substr(0, at);
-    if (!boost::iends_with(before, "http") && !boost::iends_with(before, "https")) continue;
-    if (quote == text.npos || quote < at) quote = closing_quote(text, before.find_last_of("hH"));
+    std::size_t first = at;
+    while (first > 0 && (!is_sign(text[first - 1]) || text[first - 1] == '+')) --first;
+    if (first == at) continue;
+    if (quote == text.npos || quote < at) quote = closing_quote(text, first);
     const bool is_quoted = quote != text.npos;
     const std::size_t start = at + 3,
                       end =
                           is_quoted ? quote : std::min(text.find_first_of(ends_of_urls, start), text.size());
+    const std::string_view whole = std::string_view(text).substr(first, end - first);
+    const Url parts(whole);
     std::string url = text.substr(start, end - start);
-    if (const std::size_t query = sign_before_parameters(url); query != url.npos)
+    // In a bucket, "?" and "=" may be a wildcard and part of a name.
+    const std::size_t query = has_secret_parameter(parts) ? url.find_first_of("?#;")
+                              : is_in_bucket(whole)       ? url.npos
+                                                          : sign_before_parameters(url);
+    if (query != url.npos)
       url.replace(query + 1, url.find_last_not_of(is_quoted ? "" : ":;,']") - query, "...");
-    if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos) url.erase(0, login + 1);
+    if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos)
+      url.erase(0, login + 1);
+    else if (has_login(parts))
+      url = "...";  // a password with "/", "?" or "#" in it has no clear end
     text.replace(start, end - start, url);
     if (is_quoted) quote = start + url.size();
   }

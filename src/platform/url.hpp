@@ -25,7 +25,7 @@ struct Url {
 Result<> check_for_secrets(std::string_view text);
 // The same, and also if it is a URL of a kind that is not read.
 Result<> check_pattern(const std::string& pattern);
-// A text as it may be shown: its web URLs lack their logins and parameters, any of which may be a secret.
+// A text as it may be shown: its URLs lack their logins and parameters, any of which may be a secret.
 std::string without_secrets(std::string text);
 // The same request, spelt so that without_secrets() finds all its parameters in any message.
 std::string as_one_word(std::string url);

@@ -1,0 +1,75 @@
+"""No secret in a URL is stored, whichever key of a job holds it."""
+
+import json
+
+import tidewright as tw
+from harness import write_job
+
+URLS = [
+    "https://me:madeup@127.0.0.1/table.nc",
+    "https://me:a/madeup@127.0.0.1/table.nc",
+    "https://127.0.0.1/a table.nc?a=b c&k=madeup",
+    "https://127.0.0.1/table.nc?eyJmadeup",
+    "ftp://me:madeup@127.0.0.1/table.nc",
+    "s3://key:madeup@lab/table.nc",
+    "s3://lab/table.nc?X-Amz-Signature=madeup",
+]
+PYTHON = """
+import tidewright as tw
+
+@tw.physics(mass=1.0)
+def halve(p, field, dt, table=""):
+    source = "https://127.0.0.1/table.nc?token=madeup"
+    p.mass *= 0.5
+"""
+CPP = """
+#include <string>
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+
+struct Fetching {
+  std::string table;
+  explicit Fetching(const tw::Parameters& p) : table(p.has("table") ? p.text("table") : "DEFAULT") {}
+  void step(tw::Particle<>& p, const tw::Field&, double, tw::Random&) const { p.position[0] = table.size() / 100.0; }
+};
+TIDEWRIGHT_PHYSICS(Fetching)
+"""
+
+
+def test_no_key_of_a_job_stores_a_secret(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    (given := tmp_path / "given").mkdir()
+    (given / "halve.py").write_text(PYTHON)
+    job = write_job(given, particles={"count": 5})
+    ids = [
+        cluster.trace(job, "--set", f"inputs={json.dumps(URLS)}", "--set", f"name={json.dumps(URLS[0])}"),
+        cluster.trace(
+            job, "--set", "physics.source=halve.py", "--set", f"physics.parameters.table={json.dumps(URLS[0])}"
+        ),
+    ]
+    cluster("backup", tmp_path / "back-up")
+    for each in ids:
+        cluster("export", each, "-o", tmp_path / f"{each}.zarr")
+    assert tw.open_dataset(tmp_path / f"{ids[1]}.zarr").mass.values[0, -1] < 1
+    files = [
+        file
+        for folder in {tmp_path, cluster.file.parent}
+        for file in folder.rglob("*")
+        if file.is_file() and not file.is_relative_to(given)
+    ]
+    assert [file for file in files if b"madeup" in file.read_bytes()] == []
+    assert any(b"ftp://127.0.0.1/table.nc" in file.read_bytes() for file in files if "back-up" in file.parts)
+
+
+def test_a_secret_that_the_nodes_would_need_is_refused(cluster, tmp_path):
+    job = write_job(tmp_path, code=CPP, particles={"count": 5})
+    said = cluster("submit", job, "--set", f"physics.parameters.table={json.dumps(URLS[0])}", expect=2).stderr
+    assert "physics.parameters.table: a URL holds a password" in said and "madeup" not in said
+
+    sound = "https://127.0.0.1/table.nc?version=20"
+    done = cluster.trace(job, "--set", f"physics.parameters.table={json.dumps(sound)}")
+    cluster("export", done, "-o", tmp_path / "out.nc")
+    assert tw.open_dataset(tmp_path / "out.nc").x.values[0, -1] == len(sound) / 100
+
+    said = cluster("submit", write_job(tmp_path, code=CPP.replace("DEFAULT", URLS[0])), expect=2).stderr
+    assert "physics.source: a URL holds a password" in said and "madeup" not in said
