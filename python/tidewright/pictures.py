@@ -10,6 +10,7 @@ from matplotlib.cm import ScalarMappable
 from matplotlib.collections import LineCollection
 from matplotlib.colors import Normalize
 from matplotlib.figure import Figure
+from matplotlib.text import Text
 
 from .coasts import draw_coasts, turned_near
 from .command import BadInput
@@ -39,11 +40,11 @@ def plot(
     ):
         raise BadInput("zoom: give the left, right, bottom and top, such as 170,190,-10,10 across the date line")
     if "tidewright_sample" in dataset.attrs:
-        return plot_samples(dataset, zoom)
+        return _without_formulas(plot_samples(dataset, zoom))
     if "tidewright_fluxes" in dataset.attrs:
         raise BadInput("a footprint times a flux has no places to draw; draw the footprint itself")
     if "tidewright_grid" in dataset.attrs:
-        return plot_grid(dataset, time=time, layer=layer, zoom=zoom)
+        return _without_formulas(plot_grid(dataset, time=time, layer=layer, zoom=zoom))
     sphere = "lon" in dataset.variables and "lat" in dataset.variables
     across, along = ("lon", "lat") if sphere else ("x", "y")
     if across not in dataset.variables or along not in dataset.variables:
@@ -95,6 +96,14 @@ def plot(
     figure.colorbar(scale, ax=list(panels), label=time_label, shrink=0.8, aspect=30)
     unfinished = "" if dataset.attrs.get("tidewright_complete", 1) else ", unfinished"
     panels[0].set_title(f"{dataset.attrs.get('title', '')}: {len(x):,} of {total:,} trajectories{unfinished}")
+    return _without_formulas(figure)
+
+
+def _without_formulas(figure: Figure) -> Figure:
+    """Titles, labels and legends hold users' names, in which "$" is plain. Only matplotlib's own ticks are formulas."""
+    for text in figure.findobj(Text):
+        if "$" in text.get_text() and "\\mathdefault" not in text.get_text():
+            text.set_parse_math(False)
     return figure
 
 

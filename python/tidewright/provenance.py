@@ -39,11 +39,15 @@ def described(value: Any, depth: int = _DEPTH_MAX, room: int = _LISTED_MAX) -> A
                 return (
                     f"{array.dtype} array of shape {array.shape}, sha256 {hashlib.sha256(array.tobytes()).hexdigest()}"
                 )
+    if isinstance(value, set | frozenset):  # whose order differs in each process
+        return _text("{" + ", ".join(sorted(map(_text, value))) + "}")
     return _text(value)
 
 
 def _text(value: Any) -> str:
     text = os.fsdecode(value) if isinstance(value, os.PathLike) else str(value)
+    if not isinstance(value, str | os.PathLike):
+        text = re.sub(r" at 0x[0-9a-f]+", "", text)  # an address differs in each process, and a job's text must not
     text = re.sub(r"://[^/\s]*@", "://", text)  # a login, under any scheme
     return text[:_TEXT_MAX].encode(errors="backslashreplace").decode() + "..." * (len(text) > _TEXT_MAX)
 

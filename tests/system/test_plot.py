@@ -73,3 +73,11 @@ def test_what_is_drawn_of_a_grid_does_not_depend_on_its_name(tmp_path, name):
         with open_dataset(tmp_path / "grid.zarr") as values:
             drawn = plot(values).axes[0].collections[0].get_array().sum()
             assert drawn == pytest.approx(float(values[variable].isel(part).sum()), rel=1e-9, abs=0)
+
+
+@pytest.mark.parametrize("options", [[], ["--grid", "a"]])
+def test_a_name_with_dollar_signs_is_no_formula(tmp_path, options):
+    settings = ["--set", "name=co2_$MEMBER_$DATE", "--set", "grid=[{name='a',x=[0,2,8],y=[0,1,4]}]"]
+    tidewright("reference", write_job(tmp_path), *settings, *options, "-o", tmp_path / "out.nc")
+    tidewright("plot", tmp_path / "out.nc", "-o", tmp_path / "out.png")
+    assert coloured_share(tmp_path / "out.png") > 0.05

@@ -45,3 +45,22 @@ def test_a_key_names_one_job_until_that_is_deleted(cluster):
             submit(**other)
     first.delete()
     assert submit(x=0.25).wait(progress=False).id != first.id
+
+
+def test_a_repeat_may_have_functions_and_objects_as_parameters(cluster):
+    class Settings:
+        def __init__(self, speed):
+            self.speed = speed
+
+    def drift(p, field, dt, scale=None, settings=None):
+        p.x += scale(settings.speed) * dt
+
+    def submit(parameters):
+        physics = {"source": drift, "parameters": parameters}
+        return tw.Cluster(cluster.file).submit(SPEC | {"physics": physics}, seeds=[[0.5, 0.5, 0.5]], key="objects").id
+
+    # All are alive at once, so their addresses differ.
+    first, again, other = ({"scale": lambda speed: speed / 2, "settings": Settings(speed)} for speed in (1.0, 1.0, 2.0))
+    assert submit(first) == submit(again)
+    with pytest.raises(tw.BadInput):
+        submit(other)
