@@ -29,7 +29,7 @@ A repeat does not reread what is there, so a flipped bit is found only by `resto
 
 ## Zarr in a bucket
 
-Nothing can be renamed there. Writing to a prefix of its own and copying would keep the earlier store, but takes three requests a chunk, two of them from one client. So the store is written in place, and replacing one needs `--overwrite`.
+[Replaced in 0.17.0](exports-by-uncompleted-uploads.md). Nothing can be renamed there. Writing to a prefix of its own and copying would keep the earlier store, but takes three requests a chunk, two of them from one client. So the store is written in place, and replacing one needs `--overwrite`.
 
 That leaves a hazard: a node that was paused in one export wakes during the next, and puts its chunk under the same name. Readers would never know. Checking a mark before each write leaves the same window. **So objects are only created** (`If-None-Match`, or Google's generation 0), and a writer that finds one compares the bytes. A server that ignores the condition, or answers 501, has no such guard.
 

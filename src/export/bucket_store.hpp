@@ -1,21 +1,22 @@
-// The life of a Zarr export in a bucket, where nothing can be renamed. It is written in place, beside an
-// object that marks it as incomplete. No reader opens it until its metadata is there, and that comes last and
-// goes first. Its objects are only ever created, so a writer of another export cannot change one unnoticed.
+// Publishes a BucketDraft as the Zarr store at its destination, which opens only while it is whole.
+//
+// The store is claimed by an object ".incomplete", and the documents that open an earlier store are
+// overwritten with a note. Then the chunks' uploads are completed, and the new documents follow. Every write
+// is an upload that a later export can abort. Only names that the new store lacks are deleted: each is first
+// overwritten with the note, which is unique to this export, and is then deleted on condition that it still
+// holds that.
 #pragma once
 
-#include <string>
-
-#include "base/result.hpp"
+#include "export/bucket_draft.hpp"
 
 namespace tidewright::exports {
 
 // Bad input unless the prefix is empty, holds what an interrupted export left, or with `overwrite`, holds an
-// earlier export.
+// unchanged earlier export.
 Result<> check_bucket_store(const std::string& url, bool overwrite);
-// For one that has passed that check: marks and empties it. Returns the mark's text.
-Result<std::string> claim_bucket_store(const std::string& url);
-Result<bool> is_bucket_store_claimed(const std::string& url);
-// Once its metadata is written. Fails if another export has claimed it meanwhile.
-Result<> release_bucket_store(const std::string& url, const std::string& claim);
+
+// Changes nothing at the destination until the draft is known to be whole, and that check has passed again.
+// Adds the ids of the uploads that it completes to `completed`, even if it fails.
+Result<> publish_bucket_store(const BucketDraft& draft, bool overwrite, std::set<std::string>& completed);
 
 }  // namespace tidewright::exports

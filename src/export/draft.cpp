@@ -15,8 +15,8 @@
 #include <random>
 
 #include "export/bucket_store.hpp"
+#include "export/exported_store.hpp"
 #include "export/parquet_file.hpp"
-#include "export/zarr_store.hpp"
 #include "job/inputs.hpp"
 #include "platform/real/objects/buckets.hpp"
 
@@ -67,7 +67,9 @@ void remove_abandoned_drafts(const fs::path& out, bool only_own) {
     if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
       // Locks do not reach across every shared file system. If its writer lives after all, it must
       // find its content gone, and not publish half of it.
-      fs::rename(entry.path() / "content", entry.path() / "abandoned", ignored);
+      if (::rename((entry.path() / "content").c_str(), (entry.path() / "abandoned").c_str()) != 0 &&
+          errno != ENOENT)
+        continue;
       if (put_back_earlier(entry.path(), out)) fs::remove_all(entry.path(), ignored);
     }
   }
@@ -106,15 +108,30 @@ class Understudy {
   pid_t child_ = -1;
 };
 
+tl::unexpected<Error> needs_overwrite(const fs::path& out) {
+  return bad_input(
+      fmt::format("-o {}: it exists; give --overwrite to replace it, or choose another name", out.string()));
+}
+
+// Whether what is at `path` is of a kind that an export may replace. An error is never taken for absence.
+Result<bool> is_replaceable(const fs::path& path, Format format) {
+  std::error_code error;
+  const fs::file_type type = fs::status(path, error).type();
+  if (type == fs::file_type::not_found) return true;
+  const bool is_empty_folder = !error && type == fs::file_type::directory && fs::is_empty(path, error);
+  if (error) return failure(fmt::format("cannot examine {}: {}", path.string(), error.message()));
+  if (format != Format::zarr) return type == fs::file_type::regular;
+  if (type != fs::file_type::directory) return false;
+  return is_empty_folder ? true : is_as_exported(path);
+}
+
 Result<> check_may_replace(const fs::path& out, const job::Job& job, bool overwrite) {
   if (is_in_bucket(out)) {
     if (plain(out).extension() == ".zarr") return check_bucket_store(plain(out), overwrite);
     // The job may know the same object by another URL.
     const Result<bool> exists = overwrite ? false : platform::Buckets::get().has(plain(out));
     TW_TRY(exists);
-    if (!*exists) return {};
-    return bad_input(fmt::format("-o {}: it exists; give --overwrite to replace it, or choose another name",
-                                 out.string()));
+    return *exists ? needs_overwrite(out) : Result<>();
   }
   if (overwrite || job::names_all_inputs(job) || !holds_anything(plain(out))) return {};
   return bad_input(
@@ -162,11 +179,9 @@ Result<Format> format_of_destination(const fs::path& out) {
     return refuse("its folder does not exist; make it first");
   if (::access(path.parent_path().c_str(), W_OK) != 0)
     return refuse("its folder is read-only; choose another");
-  if (!fs::exists(path, ignored)) return format;
-  const bool replaceable = format != Format::zarr ? fs::is_regular_file(path, ignored)
-                                                  : fs::is_directory(path, ignored) &&
-                                                        (fs::is_empty(path, ignored) || is_as_exported(path));
-  if (!replaceable)
+  const Result<bool> replaceable = is_replaceable(path, format);
+  TW_TRY(replaceable);
+  if (!*replaceable)
     return refuse(
         "it exists and is not an earlier export, or was changed since; remove it, or choose another name");
   return format;
@@ -191,14 +206,28 @@ Result<Format> format_of_destination(const fs::path& out, const job::Job& job, b
   return format;
 }
 
+struct Draft::InBucket {
+  platform::Version version;  // of a file's name when the export began. No later one is replaced
+  std::optional<BucketDraft> store;
+  std::set<std::string> completed_uploads;
+};
+
 Result<std::unique_ptr<Draft>> Draft::begin(const fs::path& out) {
   const fs::path path = plain(out);
+  if (!is_in_bucket(path)) return begin_on_disk(path);
+  auto in_bucket = std::make_unique<InBucket>();
+  if (path.extension() == ".zarr")
+    TW_TRY(BucketDraft::next_of(path).map([&](BucketDraft store) { in_bucket->store = std::move(store); }));
+  else
+    TW_TRY(platform::Buckets::get().version_of(path).map(
+        [&](platform::Version version) { in_bucket->version = std::move(version); }));
+  auto draft = in_bucket->store ? std::unique_ptr<Draft>(new Draft(path, {})) : begin_on_disk(path);
+  if (draft) (*draft)->in_bucket_ = std::move(in_bucket);
+  return draft;
+}
+
+Result<std::unique_ptr<Draft>> Draft::begin_on_disk(const fs::path& path) {
   const bool is_uploaded = is_in_bucket(path);
-  if (is_uploaded && path.extension() == ".zarr") {
-    Result<std::string> claim = claim_bucket_store(path);
-    TW_TRY(claim);
-    return std::unique_ptr<Draft>(new Draft(path, {}, std::move(*claim)));
-  }
   const fs::path beside = is_uploaded ? fs::absolute(fs::temp_directory_path()) / "tidewright-export" : path;
   remove_abandoned_drafts(beside, is_uploaded);
   const fs::path folder = beside.string().append(draft_mark).append(unique_suffix());
@@ -206,14 +235,22 @@ Result<std::unique_ptr<Draft>> Draft::begin(const fs::path& out) {
   return std::unique_ptr<Draft>(new Draft(path, folder));
 }
 
-Draft::Draft(fs::path out, fs::path folder, std::string claim)
-    : out_(std::move(out)), folder_(std::move(folder)), claim_(std::move(claim)) {
+Draft::Draft(fs::path out, fs::path folder) : out_(std::move(out)), folder_(std::move(folder)) {
   if (folder_.empty()) return;
   lock_ = Descriptor(::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
   ::flock(lock_.get(), LOCK_EX);  // where there are no locks, no draft is taken for abandoned
 }
 
+fs::path Draft::content() const {
+  return in_bucket_ && in_bucket_->store ? fs::path(in_bucket_->store->content()) : folder_ / "content";
+}
+
 Draft::~Draft() {
+  if (in_bucket_ && in_bucket_->store) {
+    if (const Result<> removed = in_bucket_->store->remove(in_bucket_->completed_uploads); !removed)
+      fmt::print(stderr, "tidewright: warning: {} is left for the next export to remove: {}\n",
+                 in_bucket_->store->url(), removed.error().message);
+  }
   if (folder_.empty() || !put_back_earlier(folder_, out_)) return;  // the next export tries again
   lock_ = Descriptor();
   // Renamed first, so that a node that is still writing into it cannot keep it from being emptied.
@@ -223,11 +260,28 @@ Draft::~Draft() {
   fs::remove_all(error ? folder_ : doomed, error);
 }
 
+Result<> Draft::upload(bool overwrite) {
+  const platform::Version& version = in_bucket_->version;
+  const Result<platform::Version> now = platform::Buckets::get().version_of(out_);
+  TW_TRY(now);
+  if (now->exists && !overwrite) return needs_overwrite(out_);
+  // If the earlier file has been removed meanwhile, the name is free.
+  const Result<bool> is_written =
+      *now == version || !now->exists ? platform::Buckets::get().put_file_if(out_, *now, content()) : false;
+  TW_TRY(is_written);
+  if (*is_written) return {};
+  return failure(
+      fmt::format("-o {}: another program has written it meanwhile, and that file is kept; export again, "
+                  "with --overwrite to replace it",
+                  out_.string()));
+}
+
 Result<> Draft::publish(const job::Job& job, bool overwrite) {
-  if (!claim_.empty()) return release_bucket_store(out_, claim_);
+  if (in_bucket_ && in_bucket_->store)
+    return publish_bucket_store(*in_bucket_->store, overwrite, in_bucket_->completed_uploads);
+  if (in_bucket_) return upload(overwrite);
   TW_TRY(format_of_destination(out_));  // something else may have taken the name meanwhile
   TW_TRY(check_may_replace(out_, job, overwrite));
-  if (is_in_bucket(out_)) return platform::Buckets::get().put_file(out_, content());
   std::error_code ignored;
   std::optional<Understudy> puts_back;
   // A rename cannot replace a folder, and not every shared file system can exchange two.

@@ -1,5 +1,5 @@
 // An export that is being written: a folder beside its destination, OUT.incomplete-<hex>.
-// For a bucket, a file is drafted in TMPDIR and then uploaded, and bucket_store.hpp tells of Zarr.
+// For a bucket, a file is drafted in TMPDIR and then uploaded, and bucket_draft.hpp tells of Zarr.
 #pragma once
 
 #include <filesystem>
@@ -33,16 +33,19 @@ class Draft {
   Draft& operator=(const Draft&) = delete;
 
   // The file or folder to be made, as an absolute path or a URL. Scratch files may lie beside a path.
-  std::filesystem::path content() const { return claim_.empty() ? folder_ / "content" : out_; }
+  std::filesystem::path content() const;
   // Gives the content, which must be synced, the destination's name.
   Result<> publish(const job::Job& job, bool overwrite);
 
  private:
-  Draft(std::filesystem::path out, std::filesystem::path folder, std::string claim = "");
+  struct InBucket;
+  static Result<std::unique_ptr<Draft>> begin_on_disk(const std::filesystem::path& path);
+  Result<> upload(bool overwrite);
+  Draft(std::filesystem::path out, std::filesystem::path folder);
 
   std::filesystem::path out_, folder_;
   platform::Descriptor lock_;  // tells a living draft from an abandoned one
-  std::string claim_;          // of a store in a bucket, which has no folder
+  std::unique_ptr<InBucket> in_bucket_;
 };
 
 std::string unique_suffix();  // sixteen hex digits

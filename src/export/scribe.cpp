@@ -5,7 +5,7 @@
 
 #include "base/threads.hpp"
 #include "base/wire.hpp"
-#include "export/bucket_store.hpp"
+#include "export/bucket_draft.hpp"
 #include "export/zarr_store.hpp"
 #include "platform/objects.hpp"
 
@@ -17,6 +17,8 @@ constexpr std::uint64_t row_bytes_max = 32 * MiB;
 constexpr std::size_t tasks_max = 4;
 constexpr std::ptrdiff_t tasks_of_a_folder_max = 2;  // so that trying again there leaves room for others
 constexpr int patiences_until_hung = 12;
+constexpr std::chrono::seconds unasked_max{10};  // a client asks for its part many times a second
+constexpr std::chrono::seconds reconnection_max{1};
 constexpr std::uint64_t spare_descriptors_min = 32;
 
 // A part is read by a client, whose connections would take the node's last descriptors. The node could then
@@ -39,21 +41,24 @@ std::filesystem::path folder_of(const std::filesystem::path& store) {
 
 Result<> check_in_sight(const std::string& store) {
   if (!platform::is_in_bucket(store)) {
-    if (std::error_code ignored; std::filesystem::is_directory(store, ignored)) return {};
+    std::error_code error;
+    if (std::filesystem::is_directory(store, error)) return {};
+    if (error && error != std::errc::no_such_file_or_directory)
+      return failure(fmt::format("it cannot see {}: {}", store, error.message()));
     return failure(fmt::format("it cannot see {}; export to a folder that the nodes share", store));
   }
-  const Result<bool> is_claimed = is_bucket_store_claimed(store);
-  TW_TRY(is_claimed);
-  if (*is_claimed) return {};
+  const Result<bool> is_open = BucketDraft::with_content(store).is_open();
+  TW_TRY(is_open);
+  if (*is_open) return {};
   return failure(fmt::format("it cannot see {}; give the nodes the same endpoint as this command", store));
 }
 
-Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop,
+Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std::function<bool()>& must_stop,
                          const OnTurn& on_turn) {
   on_turn(true);
   TW_TRY(check_in_sight(part.store));
   on_turn(false);
-  if (stop.stop_requested()) return unavailable("it is stopping");
+  if (must_stop()) return unavailable("it is stopping");
   TW_TRY(check_descriptors());
   const auto readable = open(part.job);
   TW_TRY(readable);
@@ -73,21 +78,25 @@ Result<Tally> write_part(const Scribe::Opener& open, const Part& part, const std
   };
   const Result<Tally> tally =
       for_each_band(readable->job, layout, source, part.bands, false, [&](const Band& band) -> Result<> {
-        if (stop.stop_requested()) return unavailable("it is stopping");
+        if (must_stop()) return unavailable("it is stopping");
         on_turn(true);
         Result<> written = store.write(band);
         on_turn(false);
         return written;
       });
-  on_turn(true);
+  on_turn(true);  // even after a failure, the store waits for the writes that are under way
+  TW_TRY(tally);
   return store.flush().and_then([&] { return tally; });
 }
 
 // It runs a client's code, which throws for lack of memory or descriptors. That must not end the node.
 Result<Tally> try_write_part(const Scribe::Opener& open, const Scribe::ErrandRunner& run_errand,
-                             const Part& part, const std::stop_token& stop, const OnTurn& on_turn) {
+                             const Part& part, const std::stop_token& stop, const OnTurn& on_turn,
+                             const std::function<bool()>& is_abandoned) {
   try {
-    if (part.errand.empty()) return write_part(open, part, stop, on_turn);
+    if (part.errand.empty())
+      return write_part(
+          open, part, [&] { return stop.stop_requested() || is_abandoned(); }, on_turn);
     TW_TRY(check_descriptors());
     return run_errand(part, stop, on_turn).map([] { return Tally(); });
   } catch (const Error& error) {
@@ -115,6 +124,8 @@ struct Scribe::Progress {
 
   std::atomic<Clock::time_point> turned = Clock::now();
   std::atomic<bool> is_at_disk = false;
+  std::atomic<Clock::time_point> wanted_until = Clock::now() + unasked_max;
+  std::atomic<bool> was_abandoned = false;  // it stopped for want of a client, and may be begun again
 
   Clock::duration idle() const { return Clock::now() - turned.load(); }
 };
@@ -137,14 +148,24 @@ void Scribe::on_frame(platform::Peer from, ByteView frame) {
   const std::optional<Part> part = wire::decode<Part>(frame);
   if (!part || (!part->errand.empty() && !run_errand_)) return;
   collect();
+  for (Task& task : in_hand_) {
+    if (task.ticket != part->ticket) continue;
+    task.client = from;
+    task.progress->wanted_until = Progress::Clock::now() + unasked_max;
+  }
   Outcome outcome{part->ticket};
   if (const auto known = std::ranges::find(recent_, part->ticket, &Outcome::ticket); known != recent_.end())
     outcome = *known;
   else if (const Result<bool> may = may_begin(*part); !may)
     outcome.result = may.error();
   else if (*may)
-    begin(*part);
+    begin(*part, from);
   network_.send(from, platform::Channel::exports, wire::encode(outcome));
+}
+
+void Scribe::on_broken(platform::Peer peer) {
+  for (const Task& task : in_hand_)
+    if (task.client == peer) task.progress->wanted_until = Progress::Clock::now() + reconnection_max;
 }
 
 // Fails if the part would wait for other exports' writes that may never end.
@@ -165,24 +186,27 @@ Result<bool> Scribe::may_begin(const Part& part) const {
       in_hand_.size(), folder_of(in_hand_.front().store).string()));
 }
 
-void Scribe::begin(const Part& part) {
+void Scribe::begin(const Part& part, platform::Peer client) {
   const auto progress = std::make_shared<Progress>();
   std::packaged_task<Outcome(std::stop_token)> work(
       [open = open_, run_errand = run_errand_, part, progress](const std::stop_token& stop) {
-        const Result<Tally> tally = try_write_part(open, run_errand, part, stop, [&](bool to_disk) {
+        const auto on_turn = [&](bool to_disk) {
           progress->turned = Progress::Clock::now();
           progress->is_at_disk = to_disk;
+        };
+        const Result<Tally> tally = try_write_part(open, run_errand, part, stop, on_turn, [&] {
+          return progress->was_abandoned = Progress::Clock::now() > progress->wanted_until.load();
         });
         return tally ? Outcome{part.ticket, *tally} : Outcome{part.ticket, tally.error()};
       });
-  Task task{part.store, progress, work.get_future(), try_thread(std::move(work))};
+  Task task{part.ticket, client, part.store, progress, work.get_future(), try_thread(std::move(work))};
   if (task.thread.joinable()) in_hand_.push_back(std::move(task));  // or else the client will ask again
 }
 
 void Scribe::collect() {
   in_hand_.remove_if([&](Task& task) {
     if (task.outcome.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
-    recent_.push_back(task.outcome.get());
+    if (!task.progress->was_abandoned) recent_.push_back(task.outcome.get());
     if (recent_.size() > outcomes_kept) recent_.pop_front();
     return true;
   });

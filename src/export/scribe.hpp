@@ -54,6 +54,7 @@ class Scribe final : private platform::Network::Receiver {
   static constexpr std::chrono::seconds usual_patience{5};
 
   // Writes one part at a time, but one that has written no band for `patience` holds up no other export.
+  // A part whose client has gone, or no longer asks for it, stops at its next band.
   Scribe(platform::Network& network, Opener open, std::chrono::milliseconds patience = usual_patience,
          ErrandRunner run_errand = {});
   // Abandons its parts, at their next bands. It leaves behind the threads that hang in a file system.
@@ -62,6 +63,8 @@ class Scribe final : private platform::Network::Receiver {
  private:
   struct Progress;
   struct Task {
+    std::uint64_t ticket = 0;
+    platform::Peer client = 0;
     std::filesystem::path store;
     std::shared_ptr<Progress> progress;
     std::future<Outcome> outcome;
@@ -69,10 +72,10 @@ class Scribe final : private platform::Network::Receiver {
   };
 
   void on_frame(platform::Peer from, ByteView frame) override;
-  void on_broken(platform::Peer) override {}
+  void on_broken(platform::Peer peer) override;
   void collect();
   Result<bool> may_begin(const Part& part) const;
-  void begin(const Part& part);
+  void begin(const Part& part, platform::Peer client);
 
   platform::Network& network_;
   const Opener open_;

@@ -3,18 +3,19 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
+#include <memory>
 
 #include "export/bands.hpp"
-#include "platform/real/transfers.hpp"
 
 namespace tidewright::exports {
+
+class BucketDraftWriter;
 
 // The folder is a Draft's content. For one thread at a time.
 class ZarrStore {
  public:
-  ZarrStore(std::filesystem::path folder, const Schema& schema)
-      : folder_(std::move(folder)), schema_(schema) {}
+  ZarrStore(std::filesystem::path folder, const Schema& schema);
+  ~ZarrStore();
 
   Result<> create() const;
   // Writing a band twice is harmless.
@@ -22,24 +23,17 @@ class ZarrStore {
   // `place` is counted in chunks, and `values` fill a whole one.
   Result<> write(std::size_t variable, const Shape& place, ByteView values) const;
   // In a bucket, what has been written is there only after this.
-  Result<> flush() const { return uploads_.finish(); }
-  // Checks that every band is there, since readers take a missing one for padding. Then writes the
-  // metadata, without which no reader opens the store, and syncs it.
+  Result<> flush() const;
+  // Writes the metadata, without which no reader opens the store, and syncs it. Readers take a missing chunk
+  // for padding, so this checks that a folder has them all. A bucket's draft is checked as it is published.
   Result<> finish(const Attributes& global) const;
 
  private:
-  std::filesystem::path chunk_path(const Variable& variable, const Shape& place) const;
-  bool is_in_bucket() const;
-  Result<> put(const std::filesystem::path& path, Bytes bytes) const;
+  Result<> put(const std::string& name, Bytes bytes) const;
 
   std::filesystem::path folder_;
   const Schema& schema_;
-  mutable platform::Transfers uploads_{32, 48 * MiB};
+  std::unique_ptr<BucketDraftWriter> bucket_;  // null for a folder
 };
-
-// Whether we wrote that store, and nobody has added to it or changed its metadata.
-bool is_as_exported(const std::filesystem::path& store);
-// The names of a store's documents, from the text of its .zmetadata. None unless we wrote that.
-std::set<std::string> documents_of_export(const std::string& metadata);
 
 }  // namespace tidewright::exports

@@ -11,6 +11,7 @@
 #include "platform/real/objects/buckets.hpp"
 #include "platform/real/objects/disk_calls.hpp"
 #include "platform/real/objects/objects.hpp"
+#include "platform/url.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -22,7 +23,11 @@ constexpr std::size_t hung_folders_max = 3;
 
 std::vector<platform::Object> all_inputs_of(const Job& job) {
   std::vector<platform::Object> inputs = {{.path = job.physics.file()}};
-  for (const std::string& path : job.inputs) inputs.push_back({.path = path});
+  for (const std::string& path : job.inputs) {
+    // Versions before 0.17.0 stored a URL with the job's folder before it.
+    const std::size_t url = std::min(path.find("/s3://"), path.find("/gs://"));
+    inputs.push_back({.path = url == path.npos ? path : path.substr(url + 1)});
+  }
   const auto add = [&](const field::File& file) {
     inputs.push_back(file.object);
     std::ranges::copy(file.joined, std::back_inserter(inputs));
@@ -35,11 +40,36 @@ std::vector<platform::Object> all_inputs_of(const Job& job) {
   return inputs;
 }
 
-// Nothing, if the file system does not answer.
+// Any other error says nothing of whether the file is there.
+bool means_absent(std::error_code error) {
+  return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory ||
+         error == std::errc::filename_too_long;
+}
+
+bool may_exist(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(path, error) || (error && !means_absent(error));
+}
+
+// Whether a web URL may lead to that object, by either way of addressing a bucket.
+bool may_lead_to(const std::string& web_url, const std::string& object_url) {
+  if (!web_url.starts_with("http")) return false;
+  const platform::Url web(web_url);
+  const std::string path = platform::percent_decoded(web.rest.substr(0, web.rest.find('?'))) + "/",
+                    place = object_url.substr(std::strlen("s3://")) + "/";
+  const std::size_t slash = place.find('/');
+  return path.starts_with("/" + place) ||
+         (web.host.starts_with(place.substr(0, slash) + ".") && path.starts_with(place.substr(slash)));
+}
+
+// Nothing, if the file system does not answer, or fails. An input in a folder that this user may not enter is
+// taken for another file.
 std::optional<bool> are_one(platform::DiskCalls& calls, const fs::path& one, const fs::path& other) {
-  const auto compare = [one, other] {
-    std::error_code ignored;
-    return fs::equivalent(one, other, ignored);
+  const auto compare = [one, other]() -> std::optional<bool> {
+    std::error_code error;
+    const bool is_same = fs::equivalent(one, other, error);
+    if (error && !means_absent(error) && error != std::errc::permission_denied) return std::nullopt;
+    return is_same;
   };
   bool has_thread = false;
   std::optional<bool> answer;
@@ -53,15 +83,18 @@ std::optional<bool> are_one(platform::DiskCalls& calls, const fs::path& one, con
 // An entry of `inputs` is a file's own name, or else a pattern as in field.files.
 std::vector<std::string> files_named(const Section& root, const std::string& name, const fs::path& home) {
   const bool is_plain = name.find_first_of("*?[{") == std::string::npos && !name.starts_with('~');
-  if (std::error_code ignored; is_plain || platform::has_scheme(name) || fs::exists(home / name, ignored))
-    return {home / name};
+  // Only a bucket's objects can be written over, so only there is a pattern of URLs worth expanding.
+  if (platform::has_scheme(name) &&
+      (is_plain || !platform::is_in_bucket(name) || !platform::check_for_secrets(name)))
+    return {name};
+  if (is_plain || may_exist(home / name)) return {home / name};
   if (name.find("**") != std::string::npos)
     root.refuse("inputs", R"("**" is only one level of folders; write "*/" for each level)");
   const Result<platform::Globbed> found = dataset::glob(*platform::make_objects(), {.folder = home}, name);
   if (!found) root.refuse("inputs", found.error().message);
   if (found->paths.empty())
-    root.refuse("inputs",
-                fmt::format("no file matches {}; correct it, or remove it", (home / name).string()));
+    root.refuse("inputs", fmt::format("no file matches {}; correct it, or remove it",
+                                      platform::has_scheme(name) ? name : (home / name).string()));
   return found->paths;
 }
 
@@ -72,7 +105,9 @@ std::vector<std::string> inputs_in(const Section& root, const fs::path& job_file
   std::vector<std::string> paths;
   const auto add = [&](const Section& section, std::string_view key, const fs::path& folder) {
     const auto name = section.has(key) ? section.value(key, "").value<std::string>() : std::nullopt;
-    if (std::error_code ignored; name && !name->empty() && fs::exists(folder / *name, ignored))
+    if (name && platform::is_url(*name))
+      paths.push_back(*name);
+    else if (name && !name->empty() && may_exist(folder / *name))
       paths.push_back(folder / *name);
   };
   for (const char* key : {"mesh", "half_levels"}) add(root.section("field"), key, home);
@@ -103,20 +138,24 @@ bool names_all_inputs(const Job& job) {
 Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path) {
   if (const std::string& url = path.native(); platform::is_in_bucket(url)) {
     for (const platform::Object& input : all_inputs_of(job))
-      if ((input.path + "/").starts_with(url + "/")) return input.path;
+      if ((input.path + "/").starts_with(url + "/") || may_lead_to(input.path, url)) return input.path;
     // An archive's names would not fit into the job.
     if (!dataset::may_be_passed_over(job.field.files, url)) return std::nullopt;
     return platform::Buckets::get().has(url).map(
         [&](bool exists) { return exists ? std::optional(url) : std::nullopt; });
   }
-  std::error_code ignored;
-  if (!fs::exists(path, ignored)) return std::nullopt;
+  std::error_code error, ignored;
+  if (!fs::exists(path, error)) {
+    if (!error || means_absent(error)) return std::nullopt;
+    return unavailable("it cannot be examined: " + error.message());
+  }
   const std::uintmax_t size = fs::file_size(path, ignored);
   const fs::path true_name = fs::canonical(path, ignored).filename();
   platform::DiskCalls patient_calls(patience_if_alike);
   std::optional<platform::DiskCalls> calls(patience);
   std::set<fs::path> hung_folders;
   for (const platform::Object& object : all_inputs_of(job)) {
+    if (platform::has_scheme(object.path)) continue;
     const fs::path input = object.path;
     const bool is_alike = (size > 0 && object.bytes == size) || input.filename() == path.filename() ||
                           input.filename() == true_name;

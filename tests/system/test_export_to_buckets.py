@@ -118,24 +118,41 @@ def test_a_file_that_fails_leaves_the_earlier_one_and_no_parts(
 
 def test_a_store_opens_only_while_it_is_whole(cluster: Cluster, job: str, lab: Lab) -> None:
     """It is looked at before every request, which is all that a kill could leave."""
+
+    def store() -> dict[str, bytes]:
+        return {key: data for key, data in dict(lab.objects).items() if key.startswith("a.zarr/")}
+
+    states = []
+    lab.intercept = lambda _: states.append(store())
     cluster("export", job, "-o", "s3://lab/a.zarr", env=lab.env)
-    earlier, states = dict(lab.objects), []
-    lab.intercept = lambda _: states.append(dict(lab.objects))
-    cluster("export", job, "-o", "s3://lab/a.zarr", "--ids=1:6000", "--overwrite", env=lab.env)
-    later, openers = dict(lab.objects), {"a.zarr/.zgroup", "a.zarr/.zmetadata"}
-    for state in states:
-        state.pop("a.zarr/.incomplete", None)
-        if openers & state.keys():
-            assert any(
-                all(state.get(key) == whole[key] for key in whole.keys() - openers) for whole in (earlier, later)
-            )
-    half = next(state for state in states if 3 < len(state) < 12 and state.items() <= later.items())
-    lab.objects = half | {"a.zarr/.incomplete": b"of a killed export"}
-    cluster("export", job, "-o", "s3://lab/a.zarr", env=lab.env)
-    assert lab.objects.keys() == earlier.keys() and lab.objects["a.zarr/x/0.0"] == earlier["a.zarr/x/0.0"]
+    earlier, first_states = store(), len(states)
+    cluster("export", job, "-o", "s3://lab/a.zarr", "--ids=1:3000", "--overwrite", env=lab.env)
+    later, openers = store(), {"a.zarr/.zgroup", "a.zarr/.zmetadata"}
+    assert (lab.objects, lab.uploads) == (later, {})
+    for number, state in enumerate(states):
+        # Only an earlier store's documents are ever replaced by a note, which is no JSON.
+        documents = {key for key, data in state.items() if number < first_states or data.startswith(b"{")}
+        wholes = [
+            whole for whole in (earlier, later) if all(state.get(key) == whole[key] for key in whole.keys() - openers)
+        ]
+        assert wholes or not openers & documents
+        if "a.zarr/x/.zarray" in documents:
+            keys = [key for key in earlier if key.startswith("a.zarr/x/") and not key.endswith(".zattrs")]
+            assert any(all(state.get(key) == whole.get(key) for key in keys) for whole in (earlier, later))
+    lab.intercept = lambda _: False
+    for half in (states[:first_states], states[first_states:]):
+        lab.objects = next(
+            state for state in half if "a.zarr/x/0.0" in state and b"{" not in state.get("a.zarr/.zgroup", b"")
+        )
+        cluster("export", job, "-o", "s3://lab/a.zarr", env=lab.env)
+        assert lab.objects.keys() == earlier.keys() and lab.objects["a.zarr/x/0.0"] == earlier["a.zarr/x/0.0"]
 
 
-def test_a_late_writer_changes_no_later_export(start_cluster: Any, lab: Lab, tmp_path: Path) -> None:
+@pytest.mark.parametrize("heeds_conditions", [True, False])
+def test_a_late_writer_changes_no_later_export(
+    start_cluster: Any, lab: Lab, tmp_path: Path, heeds_conditions: bool
+) -> None:
+    lab.heeds_conditions = heeds_conditions
     cluster = start_cluster(3, env=lab.env)
     job = cluster.trace(write_job(tmp_path, **LARGE))
     lab.intercept = gate = Gate(
@@ -146,11 +163,11 @@ def test_a_late_writer_changes_no_later_export(start_cluster: Any, lab: Lab, tmp
     assert tw.open_dataset(lab.save("a.zarr", tmp_path)).equals(tw.open_dataset(tmp_path / "first.zarr"))
 
     cluster("export", job, "-o", "s3://lab/a.zarr", "--ids=5:6000", "--overwrite", env=lab.env)
-    later, compared = dict(lab.objects), []
-    lab.intercept = lambda request: compared.append(request.key)
+    later, asked = dict(lab.objects), []
+    lab.intercept = lambda request: asked.append(request.key)
     gate.open()
-    until(lambda: "a.zarr/x/0.0" in compared, "the late writer is refused")
-    assert lab.objects == later
+    until(lambda: asked or lab.objects != later, "the late writer is answered")
+    assert (lab.objects, lab.uploads) == (later, {})
 
 
 def test_of_two_exports_at_once_the_first_gives_way(cluster: Cluster, job: str, lab: Lab) -> None:
@@ -159,12 +176,12 @@ def test_of_two_exports_at_once_the_first_gives_way(cluster: Cluster, job: str, 
     )
     with running(cluster, "export", job, "-o", "s3://lab/a.zarr", "--ids=0:9", env=lab.env) as first:
         gate.await_request()
-        until(lambda: len(lab.objects) == 7, "the first has written its other chunks")
+        until(lambda: sum(map(len, list(lab.uploads.values()))) == 6, "the first has sent its other chunks")
         cluster("export", job, "-o", "s3://lab/a.zarr", "--ids=9:18", env=lab.env)
         second = dict(lab.objects)
         gate.open()
-        assert first.wait() == 1 and "another program" in first.communicate()[1]
-    assert lab.objects == second
+        assert first.wait() == 1 and "another export" in first.communicate()[1]
+    assert (lab.objects, lab.uploads) == (second, {})
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,9 @@
 import base64
 import contextlib
 import hashlib
+import re
 import threading
+import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -16,6 +18,10 @@ def refuse(request: Any, status: int, code: str) -> bool:
     return bool(request.reply(status, f"<Error><Code>{code}</Code></Error>".encode()))
 
 
+def etag_of(data: bytes) -> str:
+    return f'"{hashlib.md5(data).hexdigest()}"'
+
+
 class Lab:
     """`intercept(request)` may answer a request itself, and then returns True. It has a `key`, a `query` and a `body`."""
 
@@ -23,6 +29,7 @@ class Lab:
         self.objects: dict[str, bytes] = {}
         self.uploads: dict[str, dict[int, bytes]] = {}
         self.written: list[str] = []
+        self.heeds_conditions = True
         self.intercept: Callable[[Any], object] = lambda _: False
         self.env = stores.NO_AWS | {"AWS_ENDPOINT_URL": url, "CLOUDSDK_API_ENDPOINT_OVERRIDES_STORAGE": url}
         self.env |= {"AWS_ACCESS_KEY_ID": stores.KEY_ID, "AWS_SECRET_ACCESS_KEY": stores.SECRET}
@@ -45,9 +52,12 @@ class Lab:
             return refuse(request, 404, "NoSuchBucket")
         with self._lock:
             status, body = self._read(request) if request.command in ("GET", "HEAD") else self._write(request)
-        return (
-            refuse(request, status, body.decode()) if status >= 400 else bool(request.reply(status, body, ETag='"1"'))
-        )
+        if status >= 400:
+            return refuse(request, status, body.decode())
+        etag = etag_of(request.body if request.command == "PUT" else body)
+        if span := re.fullmatch(r"bytes=(\d+)-(\d+)", request.headers.get("Range", "")):
+            status, body = 206, body[int(span[1]) : int(span[2]) + 1]
+        return bool(request.reply(status, body, ETag=etag))
 
     def _read(self, request: Any) -> tuple[int, bytes]:
         if request.key:
@@ -58,31 +68,39 @@ class Lab:
             if key.startswith(prefix) and slash and "delimiter" in request.query:
                 entries.add(f"<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>")
             elif key.startswith(prefix):
-                entries.add(f"<Contents><Key>{key}</Key><Size>{len(data)}</Size></Contents>")
+                entries.add(
+                    f"<Contents><Key>{key}</Key><ETag>{etag_of(data)}</ETag><Size>{len(data)}</Size></Contents>"
+                )
         return 200, f"<ListBucketResult><IsTruncated>false</IsTruncated>{''.join(entries)}</ListBucketResult>".encode()
 
     def _write(self, request: Any) -> tuple[int, bytes]:
         key, query, body = request.key, request.query, request.body
         if request.headers["Content-MD5"] != base64.b64encode(hashlib.md5(body).digest()).decode():
             return 400, b"BadDigest"
-        if request.command == "DELETE":
-            (self.uploads if "uploadId" in query else self.objects).pop(key, None)
-            return 204, b""
         if "uploads" in query:
-            self.uploads[key] = {}
-            return 200, b"<Result><UploadId>a/b+c</UploadId></Result>"
+            self.uploads[upload := f"a/b+{uuid.uuid4().hex}"] = {}
+            return 200, f"<Result><UploadId>{upload}</UploadId></Result>".encode()
+        if (upload := query.get("uploadId", "")) and upload not in self.uploads:
+            return 404, b"NoSuchUpload"
         if "partNumber" in query:
-            self.uploads[key][int(query["partNumber"])] = body
+            self.uploads[upload][int(query["partNumber"])] = body
             return 200, b""
-        if key in self.objects and {"if-none-match", "x-goog-if-generation-match"} & set(
-            map(str.lower, request.headers)
-        ):
+        if self.heeds_conditions and not self._meets_condition(request):
             return 412, b"PreconditionFailed"
-        if "uploadId" in query:
-            body = b"".join(part for _, part in sorted(self.uploads.pop(key).items()))
+        if request.command == "DELETE":
+            (self.uploads if upload else self.objects).pop(upload or key, None)
+            return 204, b""
+        if upload:
+            body = b"".join(part for _, part in sorted(self.uploads.pop(upload).items()))
         self.objects[key] = body
         self.written.append(key)
-        return 200, b"<Result><ETag>1</ETag></Result>" * ("uploadId" in query)
+        return 200, f"<Result><ETag>{etag_of(body)}</ETag></Result>".encode() * bool(upload)
+
+    def _meets_condition(self, request: Any) -> bool:
+        headers, data = request.headers, self.objects.get(request.key)
+        if "If-None-Match" in headers or "x-goog-if-generation-match" in headers:
+            return data is None
+        return "If-Match" not in headers or (data is not None and headers["If-Match"] == etag_of(data))
 
 
 @contextlib.contextmanager

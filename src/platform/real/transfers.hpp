@@ -42,4 +42,12 @@ class Transfers {
   std::size_t bytes_ = 0;
 };
 
+// Calls `transfer` with each index below `count`, so many at once. Begins no more once one has failed.
+inline Result<> transfer_each(std::size_t count, std::size_t at_once,
+                              const std::function<Result<>(std::size_t)>& transfer) {
+  Transfers transfers(at_once, 0);
+  for (std::size_t i = 0; i < count; ++i) TW_TRY(transfers.add(0, [&transfer, i] { return transfer(i); }));
+  return transfers.finish();
+}
+
 }  // namespace tidewright::platform

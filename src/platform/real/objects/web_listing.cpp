@@ -104,6 +104,41 @@ bool has_twins(const std::map<std::string, Listed>& listed) {
   });
 }
 
+// One reply to ListObjectsV2.
+struct ListPage {
+  struct Entry {
+    std::string key, etag, time;
+    std::uint64_t bytes = 0;
+  };
+  std::vector<Entry> objects;
+  std::vector<std::string> folders;
+  std::string next;  // the token of the next page; empty on the last
+};
+
+// Nothing unless the page is whole. S3 may send invalid XML, or an error, with status 200.
+std::optional<ListPage> list_page_in(const std::string& text) try {
+  std::istringstream stream(text);
+  boost::property_tree::ptree document;
+  boost::property_tree::read_xml(stream, document);
+  const auto& result = document.get_child("ListBucketResult");
+  if (document.count("Error") + result.count("Error") > 0) return std::nullopt;
+  ListPage page;
+  for (const auto& [tag, entry] : result) {
+    if (tag == "CommonPrefixes") page.folders.push_back(entry.get<std::string>("Prefix"));
+    if (tag == "Contents")
+      page.objects.push_back({entry.get<std::string>("Key"), entry.get("ETag", ""),
+                              entry.get("LastModified", ""), entry.get<std::uint64_t>("Size", 0)});
+    if (tag == "Contents" && !page.objects.back().key.ends_with('/') &&
+        !entry.get_optional<std::uint64_t>("Size"))
+      return std::nullopt;
+  }
+  if (result.get<std::string>("IsTruncated") == "false") return page;
+  page.next = result.get<std::string>("NextContinuationToken");
+  return page.next.empty() ? std::nullopt : std::optional(std::move(page));
+} catch (const boost::property_tree::ptree_error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool recursively) {
@@ -122,40 +157,33 @@ Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool 
         fmt::format("?{}{}list-type=2&prefix={}",
                     token.empty() ? "" : "continuation-token=" + percent_encoded(token) + "&",
                     recursively ? "" : "delimiter=%2F&", percent_encoded(start));
-    const Result<std::string> text = get_text(root, query, [](const std::string& answer, bool) {
-      return answer.find("ListBucketResult") != answer.npos;
-    });
-    TW_TRY(text);
-    try {
-      std::istringstream stream(*text);
-      boost::property_tree::ptree document;
-      boost::property_tree::read_xml(stream, document);
-      const auto& page = document.get_child("ListBucketResult");
-      const std::size_t known = seen.size();
-      for (const auto& [tag, entry] : page) {
-        if (tag == "CommonPrefixes" || tag == "Contents")
-          seen.insert(std::hash<std::string>()(entry.get<std::string>(tag == "Contents" ? "Key" : "Prefix")));
-        if (tag == "CommonPrefixes") listing.folders.push_back(root + entry.get<std::string>("Prefix"));
-        if (tag != "Contents" || entry.get<std::string>("Key").ends_with('/')) continue;
-        const std::string etag = entry.get("ETag", ""), time = entry.get("LastModified", "");
-        const Object& object = listing.objects.emplace_back(
-            Object{root + entry.get<std::string>("Key"), entry.get<std::uint64_t>("Size"), stamp_of(etag)});
-        if (recursively || !is_hash(etag) || time.empty()) continue;
-        const std::string marks = fmt::format("{} {} {}", where->url, etag, time);
-        listing.hashed[object.path] = {object.bytes, object.stamp,
-                                       XXH3_64bits(marks.data(), marks.size()) | 1};
-      }
-      if (page.get<std::string>("IsTruncated") == "false") return listing;
-      if (seen.size() > known)
-        repeats = empty_pages = 0;
-      else if (page.count("Contents") > 0 ? ++repeats > repeats_max : ++empty_pages > empty_pages_max)
-        return unavailable(prefix +
-                           " cannot be listed: the server's pages do not advance; a gateway before it "
-                           "must pass on continuation-token");
-      if (std::exchange(token, page.get<std::string>("NextContinuationToken")) != token) continue;
-    } catch (const boost::property_tree::ptree_error&) {
+    ListPage page;
+    TW_TRY(get_text(root, query, [&](const std::string& answer, bool) {
+      std::optional<ListPage> found = list_page_in(answer);
+      if (found) page = std::move(*found);
+      return found && (page.next.empty() || page.next != token);
+    }));
+    const std::size_t known = seen.size();
+    for (const std::string& folder : page.folders) {
+      seen.insert(std::hash<std::string>()(folder));
+      listing.folders.push_back(root + folder);
     }
-    return unavailable(prefix + " cannot be listed: the server's answer is not that of S3");
+    for (const auto& [key, etag, time, bytes] : page.objects) {
+      seen.insert(std::hash<std::string>()(key));
+      if (key.ends_with('/')) continue;
+      const Object& object = listing.objects.emplace_back(Object{root + key, bytes, stamp_of(etag)});
+      if (recursively || !is_hash(etag) || time.empty()) continue;
+      const std::string marks = fmt::format("{} {} {}", where->url, etag, time);
+      listing.hashed[object.path] = {object.bytes, object.stamp, XXH3_64bits(marks.data(), marks.size()) | 1};
+    }
+    if (page.next.empty()) return listing;
+    if (seen.size() > known)
+      repeats = empty_pages = 0;
+    else if (!page.objects.empty() ? ++repeats > repeats_max : ++empty_pages > empty_pages_max)
+      return unavailable(prefix +
+                         " cannot be listed: the server's pages do not advance; a gateway before it "
+                         "must pass on continuation-token");
+    token = page.next;
   }
 }
 
