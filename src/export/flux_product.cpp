@@ -106,16 +106,12 @@ class Product {
         for (std::size_t i = 0; i < rate.size(); ++i) rate[i] *= per_kg * by_cell[i] / (time[1] - time[0]);
       }
       for (std::uint32_t nth = 0; nth < members_; ++nth) TW_TRY(add_sheet(source, nth, bin, rates));
+      note_unknown(bin, rates);
     }
     if (!std::ranges::all_of(values_, [](double value) { return std::abs(value) < 1e150; }))
       return overflow_of(grid_);
-    // Zero says that the air never came near the ground, which cannot be said of particles that were lost.
-    for (std::size_t at = 0; at < values_.size(); ++at) {
-      const auto nth = static_cast<std::uint32_t>(at / (maps_ * classes_));
-      if (!has_touched_[nth * classes_ + at % classes_] &&
-          losses_.count(job::Ending::missing_data, first_member_ + nth, cells_.bins(index_) - 1) > 0)
-        values_[at] = NAN;
-    }
+    for (std::size_t at = 0; at < values_.size(); ++at)
+      if (is_unknown_[at]) values_[at] = NAN;
     return {};
   }
 
@@ -147,14 +143,35 @@ class Product {
             "each is used; to follow a daily cycle, trace with a shorter `every`",
             fluxes_.names[m], grid_.name));
     }
-    if (const double lost = losses_.total(job::Ending::missing_data); lost > 0)
-      warn(fmt::format(
-          R"(the grid "{}" lacks {:.0f} particles that ended as missing_data, and the flux that they )"
-          "would have met. In their members, a class that never met the ground is unknown (NaN)",
-          grid_.name, lost));
+    losses_.tell_the_user("products with a flux", is_unknown_beyond_);
   }
 
  private:
+  // A product is unknown if a particle that its class has lost may be over a cell in which its map emits.
+  // Unlike a map's cell, what was counted is no lower bound, since the flux may have either sign.
+  void note_unknown(std::uint32_t bin, const std::vector<std::vector<double>>& rates) {
+    std::map<std::tuple<std::size_t, bool, bool, bool>, bool> known;  // by map and reach
+    const auto emits_within = [&](std::size_t m, Losses::Reach reach) {
+      const auto [found, is_new] =
+          known.try_emplace({m, reach.anywhere, reach.beyond_the_sides, reach.past_the_levels});
+      for (std::size_t column = 0; is_new && !found->second && column < rates[m].size(); ++column)
+        found->second = rates[m][column] != 0 && losses_.reaches(reach, 0, column);
+      return found->second;
+    };
+    for (std::uint32_t nth = 0; nth < members_; ++nth) {
+      if (!losses_.has_unknown_cells(first_member_ + nth, bin)) continue;
+      for (std::size_t own = 0; own < classes_; ++own) {
+        const Losses::Reach reach =
+            losses_.reach(first_member_ + nth, losses_.last_step_of(bin), first_class_ + own);
+        for (std::size_t m = 0; m < maps_; ++m) {
+          if (!emits_within(m, reach)) continue;
+          is_unknown_[(nth * maps_ + m) * classes_ + own] = true;
+          is_unknown_beyond_ |= reach.beyond_the_sides;
+        }
+      }
+    }
+  }
+
   // `rates` turn the footprint into the mixing ratio, by map and cell.
   Result<> add_sheet(const sums::SheetSource& source, std::uint32_t nth, std::uint32_t bin,
                      const std::vector<std::vector<double>>& rates) {
@@ -171,7 +188,6 @@ class Product {
       if (layer % layers != 0) continue;
       const double value = sum.value() * footprint_.of_layer(bin, layer);
       const std::size_t own = layer / layers - first_class_;
-      has_touched_[nth * classes_ + own] = true;
       for (std::size_t m = 0; m < maps_; ++m)
         values_[(nth * maps_ + m) * classes_ + own] += value * rates[m][column];
     }
@@ -245,7 +261,8 @@ class Product {
   const std::size_t first_class_ = request_.only_class.value_or(0),
                     classes_ = request_.only_class ? 1 : grid_.classes, maps_ = fluxes_.maps.size();
   std::vector<double> values_ = std::vector<double>(members_ * maps_ * classes_);  // in that order
-  std::vector<bool> has_touched_ = std::vector<bool>(members_ * classes_);         // the lowest layer
+  std::vector<bool> is_unknown_ = std::vector<bool>(values_.size());               // likewise
+  bool is_unknown_beyond_ = false;  // for particles that are outside the field
   job::Digest digest_;
   Schema schema_;
   std::vector<Bytes> arrays_;  // of its variables

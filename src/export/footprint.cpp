@@ -6,6 +6,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "job/atmosphere.hpp"
 #include "job/grids.hpp"
 #include "job/same_units.hpp"
 
@@ -62,14 +63,14 @@ Result<> check_footprint(const job::Job& job, const job::Grid& grid) {
   const std::string units = job::weight_units(job, grid);
   if (job.timeline.dt > 0)
     return bad_input("--as footprint needs a job that is traced backward; put time.end before time.start");
-  if (job::decays(job.physics) && grid.weight.empty() && grid.weight_is != factor) {
-    return bad_input(fmt::format(
-        "--as footprint: half_life_days or deposition takes mass away, but the grid \"{}\" counts particles; "
-        "add to "
-        "its [[grid]]:\n"
-        "  weight = \"mass\"\n"
-        "For a gas that does not decay, add weight_is = \"factor\" in its place, or --weight-is factor",
-        grid.name));
+  if (job::decays(job.physics) && grid.weight.empty() &&
+      (grid.weight_is != factor || job::settles(job.physics))) {
+    return bad_input(
+        fmt::format("--as footprint: {}, but the grid \"{}\" counts particles; add to its [[grid]]:\n"
+                    "  weight = \"mass\"\n{}",
+                    grid.weight_is == factor ? "the particles settle, as no gas does"
+                                             : "half_life_days or deposition takes mass away",
+                    grid.name, job::how_to_get_an_inert_footprint(job.physics)));
   }
   if (seeding.continued > 0 && (kind == amount || (grid.weight == "mass" && kind == unstated) ||
                                 !grid.class_column.empty() || !seeding.releases.empty()))
@@ -171,12 +172,17 @@ job::Grid::ClassKind Receptors::kind_of_steady_classes(bool is_of_records) const
   return Kind::unstated;
 }
 
+job::Grid::ClassKind Receptors::kind_of_classes(bool is_of_records) const {
+  using Kind = job::Grid::ClassKind;
+  return grid_.class_is != Kind::unstated ? grid_.class_is
+         : are_kept_ || are_the_releases_ ? kind_of_steady_classes(is_of_records)
+                                          : Kind::part;
+}
+
 Result<std::vector<double>> Receptors::released_by_class(bool is_of_records) const {
   using Kind = job::Grid::ClassKind;
   const std::vector<double> whole(grid_.classes, released(job_, grid_));
-  const Kind kind = grid_.class_is != Kind::unstated ? grid_.class_is
-                    : are_kept_ || are_the_releases_ ? kind_of_steady_classes(is_of_records)
-                                                     : Kind::part;
+  const Kind kind = kind_of_classes(is_of_records);
   if (kind == Kind::part) return whole;
   std::vector<double> weights = first_members_weights_;
   if (are_the_releases_) {

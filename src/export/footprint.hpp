@@ -21,6 +21,7 @@ class Receptors {
 
   void add(std::span<const job::Track> tracks);  // in order, and whole members in the end
   Result<std::vector<double>> released_by_class(bool is_of_records) const;
+  job::Grid::ClassKind kind_of_classes(bool is_of_records) const;
   bool are_the_releases() const { return are_the_releases_; }
 
  private:

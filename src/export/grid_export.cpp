@@ -8,6 +8,7 @@
 #include "export/flux_product.hpp"
 #include "export/footprint.hpp"
 #include "export/grid_layout.hpp"
+#include "export/mass_loss.hpp"
 #include "export/netcdf_file.hpp"
 #include "export/running_totals.hpp"
 #include "export/sample_export.hpp"
@@ -164,18 +165,23 @@ job::Grid as_requested(const job::Job& job, const GridRequest& request) {
 Result<Scaling> read_tracks(const job::Job& job, const job::TrackSource& source, const GridRequest& request,
                             Losses& losses) {
   const job::Grid grid = as_requested(job, request);
-  const bool has_records = needs_records(job, request), has_receptors = has_records && grid.classes > 1;
+  const bool is_footprint = request.quantity == Quantity::footprint,
+             has_receptors = is_footprint && grid.classes > 1;
+  MassLoss mass_loss(job, grid);
   const std::uint64_t first = request.only_member.value_or(0) * job.seeding.count;
   Receptors receptors(job, grid);
   TW_TRY(source({first, request.only_member ? first + job.seeding.count : job.trajectories()},
                 [&](std::span<const job::Track> tracks) {
                   losses.add(tracks);
                   if (has_receptors) receptors.add(tracks);
-                  return has_records && needs_first_weights(job, grid)
+                  if (is_footprint) mass_loss.add(tracks);
+                  return is_footprint && needs_first_weights(job, grid)
                              ? check_first_weights(job, grid, tracks)
                              : Result<>();
                 }));
-  losses.finish();
+  if (is_footprint) TW_TRY(mass_loss.check());
+  losses.finish(has_receptors &&
+                receptors.kind_of_classes(request.is_of_records) == job::Grid::ClassKind::receptor);
   const Result<std::vector<double>> weights = has_receptors
                                                   ? receptors.released_by_class(request.is_of_records)
                                                   : std::vector<double>(grid.classes, released(job, grid));
@@ -193,7 +199,7 @@ Result<> check(const job::Job& job, const GridRequest& request) {
   TW_TRY(job::grid_named(job, request.grid));
   const job::Grid grid = as_requested(job, request);
   if (request.weight_is &&
-      (request.quantity != Quantity::footprint || (grid.weight.empty() && !job::decays(job.physics))))
+      (request.quantity != Quantity::footprint || (grid.weight.empty() && !job::may_decay(job.physics))))
     return bad_input("--weight-is is only for --as footprint of a grid that has a weight");
   if (request.class_is && (request.quantity != Quantity::footprint || grid.class_column.empty()))
     return bad_input("--class-is is only for --as footprint of a grid that has classes");
@@ -224,7 +230,9 @@ Result<> check(const job::Job& job, const GridRequest& request) {
 
 bool needs_records(const job::Job& job, const GridRequest& request) {
   const job::Grid grid = as_requested(job, request);
-  return request.quantity == Quantity::footprint && (grid.classes > 1 || needs_first_weights(job, grid));
+  if (request.quantity != Quantity::footprint)
+    return request.quantity != Quantity::deposition && Losses::needs_records(job, grid);
+  return grid.classes > 1 || needs_first_weights(job, grid) || MassLoss(job, grid).needs_records();
 }
 
 Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& tracks,
@@ -232,7 +240,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
   if (job.grids[grid].samples) return write_samples(job, grid, tracks, source, request);
-  Losses losses(job, job.grids[grid], request.only_member);
+  Losses losses(job, job.grids[grid], request.only_member, request.quantity == Quantity::deposition);
   const Result<Scaling> found = read_tracks(job, tracks, request, losses);
   TW_TRY(found);
   const Scaling& scaling = *found;
@@ -256,7 +264,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
           : GridWriter<ZarrStore>(job, grid, scaling, request, losses, path).write(watched);
   TW_TRY(digest);
   TW_TRY((*draft)->publish(job, request.overwrite));
-  if (request.flux_file.empty()) losses.tell_the_user();
+  if (request.flux_file.empty()) losses.tell_the_user("empty cells", losses.has_cells_beyond());
   if (is_empty && !request.stored_steps && losses.total(job::Ending::missing_data) == 0) {
     fmt::print(
         stderr,

@@ -35,7 +35,8 @@ struct GridRequest {
 // Whether it could be met. For commands that would otherwise find out after a long run.
 Result<> check(const job::Job& job, const GridRequest& request);
 
-// For a request that has passed check(). Only the records tell what some footprints are divided by.
+// For a request that has passed check(). Only the records tell what some footprints are divided by, and by
+// which wall a particle left.
 bool needs_records(const job::Job& job, const GridRequest& request);
 
 // Reads its members' tracks first. Unless it needs records, the endings and last steps of those that were

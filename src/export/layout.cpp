@@ -8,6 +8,7 @@
 #include <set>
 
 #include "job/grids.hpp"
+#include "job/outsiders.hpp"
 #include "job/times.hpp"
 #include "job/toml_text.hpp"
 #include "platform/url.hpp"
@@ -231,6 +232,7 @@ Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job
   attributes.emplace_back("tidewright_end", job.timeline.time_at(job.timeline.steps));
   attributes.emplace_back("tidewright_record_every", job.timeline.record_every * job.timeline.dt);
   attributes.emplace_back("tidewright_ids", fmt::format("{}:{}", range.first, range.end));
+  attributes.emplace_back("tidewright_handover", job::Handover::of(job).text());
   return attributes;
 }
 

@@ -9,18 +9,11 @@
 #include "export/zarr_store.hpp"
 #include "field/maths.hpp"
 #include "job/samples/samples.hpp"
-#include "job/times.hpp"
 
 namespace tidewright::exports {
 namespace {
 
 using Row = job::Samples::Row;
-
-// The particles of one member that ended on a fill value.
-struct Lost {
-  double count = 0;
-  Step first = ~Step{0};  // the last step that the earliest took
-};
 
 class SampleExport {
  public:
@@ -31,15 +24,13 @@ class SampleExport {
 
   Result<> read_losses(const job::TrackSource& source) {
     const std::uint64_t count = job_.seeding.count;
-    return source(
-        {first_member_ * count, (first_member_ + members_) * count}, [&](std::span<const job::Track> tracks) {
-          for (const job::Track& track : tracks) {
-            if (track.ending != job::Ending::missing_data) continue;
-            Lost& lost = lost_[track.trajectory / count];
-            lost = {lost.count + 1, std::min(lost.first, track.steps.empty() ? 0 : track.steps.back())};
-          }
-          return Result<>();
-        });
+    TW_TRY(source({first_member_ * count, (first_member_ + members_) * count},
+                  [&](std::span<const job::Track> tracks) {
+                    losses_.add(tracks);
+                    return Result<>();
+                  }));
+    losses_.finish();
+    return {};
   }
 
   template <class Writer>
@@ -78,14 +69,8 @@ class SampleExport {
   }
 
   void tell_the_user() const {
-    if (const Lost lost = all_lost(); lost.count > 0) {
-      fmt::print(stderr,
-                 "tidewright: warning: the sample \"{}\" lacks {:.0f} particles that ended as missing_data, "
-                 "on a fill value, the "
-                 "first at {}. From then on it may lack their mass, and rows that met no particle are "
-                 "unknown (NaN)\n",
-                 grid_.name, lost.count, job::moment_text(job_.timeline.time_at(lost.first), job_.field));
-    } else if (is_empty_ && !request_.stored_steps) {
+    losses_.tell_the_user("columns and empty rows", is_unknown_beyond_);
+    if (is_empty_ && !request_.stored_steps && losses_.total(job::Ending::missing_data) == 0) {
       fmt::print(stderr,
                  "tidewright: warning: no particle ever came within the sample \"{}\"; look at its places, "
                  "radius and depth\n",
@@ -200,19 +185,17 @@ class SampleExport {
       const Row& row = samples_.rows[i % rows];
       const auto [from, until] = samples_.steps_of(row, job_.timeline);
       const bool is_to_come = until > request_.stored_steps.value_or(until);
-      const bool is_unknown =
-          row.is_dropped || is_to_come || (particles[i] == 0 && until > lost_[member].first);
+      // Every circle lies within the field, and every station under its top, but a column has no top.
+      const Losses::Reach lost = losses_.reach(member, until);
+      const bool is_reached =
+          (lost.anywhere && particles[i] == 0) || (lost.past_the_levels && row.is_column());
+      is_unknown_beyond_ |= is_reached && lost.beyond_the_sides;
+      const bool is_unknown = row.is_dropped || is_to_come || is_reached;
       values[i] = is_unknown ? NAN : values[i] * factor / (until - from + 1);
       particles[i] = is_to_come ? NAN : particles[i] / (until - from + 1);
       if (std::isinf(values[i])) return overflow_of(grid_);
     }
     return {};
-  }
-
-  Lost all_lost() const {
-    Lost all;
-    for (const Lost& lost : lost_) all = {all.count + lost.count, std::min(all.first, lost.first)};
-    return all;
   }
 
   Attributes attributes() const {
@@ -224,7 +207,7 @@ class SampleExport {
       global.emplace_back("tidewright_member", static_cast<std::int32_t>(first_member_));
     if (request_.only_class)
       global.emplace_back("tidewright_class", static_cast<std::int32_t>(*request_.only_class));
-    if (all_lost().count > 0) global.emplace_back("tidewright_missing_data", all_lost().count);
+    std::ranges::move(losses_.attributes(), std::back_inserter(global));
     return global;
   }
 
@@ -240,7 +223,8 @@ class SampleExport {
   Schema schema_;
   std::vector<Bytes> coordinates_;   // the first variables
   std::size_t each_ = 0, mean_ = 0;  // places among the variables; `particles` and the spread follow them
-  std::vector<Lost> lost_{job_.field.members};
+  Losses losses_{job_, grid_, request_.only_member, false};
+  bool is_unknown_beyond_ = false;  // a row is, for particles that are outside the field
   bool is_empty_ = true;
   job::Digest digest_;
 };

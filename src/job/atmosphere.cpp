@@ -90,6 +90,10 @@ bool deposits(const Physics& physics) {
                              [&](const char* name) { return dispersion_is_given(physics, name); });
 }
 
+bool settles(const Physics& physics) {
+  return has_dispersion(physics) && dispersion_is_given(physics, "density");
+}
+
 bool ignores_diameters(const Submission& submission) {
   const Physics& physics = submission.job.physics;
   return has_dispersion(physics) && !dispersion_is_given(physics, "density") && has_diameters(submission);

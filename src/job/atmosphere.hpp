@@ -12,6 +12,8 @@ std::string why_not_above_ground(const field::Variable& variable);
 
 // Whether a tw::Dispersion takes mass from its particles.
 bool deposits(const Physics& physics);
+// Whether it also moves them through the air, by their weight.
+bool settles(const Physics& physics);
 // Whether a parameter, a release, the seeds or an earlier job give diameters, and a tw::Dispersion has no
 // density to settle them by.
 bool ignores_diameters(const Submission& submission);

@@ -21,7 +21,8 @@ struct Asked {
   double time;
 };
 
-// Its bricks have only the variables that give the walls. It throws an Error if they cannot be read.
+}  // namespace
+
 field::Sampler::Fetch fetch_walls(const field::Bricks& bricks, dataset::Source& source) {
   using Room = std::shared_ptr<float[]>;
   return [&, rooms = std::make_shared<std::vector<Room>>()](field::BrickKey key) {
@@ -38,8 +39,6 @@ field::Sampler::Fetch fetch_walls(const field::Bricks& bricks, dataset::Source& 
     return field::BrickValues(values, values.get());
   };
 }
-
-}  // namespace
 
 Airspace::Airspace(field::Sampler& sampler, const field::Vec& position, double time)
     : walls_(sampler.walls(position, time)),

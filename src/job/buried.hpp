@@ -5,6 +5,10 @@
 #include "field/sampler.hpp"
 #include "job/job.hpp"
 
+namespace tidewright::dataset {
+class Source;
+}
+
 namespace tidewright::job {
 
 struct Buried {
@@ -30,6 +34,9 @@ class Airspace {
   field::Walls walls_;
   bool z_is_height_, has_top_;  // a single level stands for any z
 };
+
+// Its bricks have only the variables that give the walls. It throws an Error if they cannot be read.
+field::Sampler::Fetch fetch_walls(const field::Bricks& bricks, dataset::Source& source);
 
 // By row. None, if the field has no ground. Members share the rows, unless they are an earlier job's.
 // Those may be only a part, with `rows_before` them.

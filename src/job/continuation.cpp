@@ -277,6 +277,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
   if (is_job && !read_job) earlier.refuse("there is no such file, and no cluster to ask for such a job");
   const DoneJob done = is_job ? checked(read_job(from)) : DoneJob();
 
+  bool has_departures = false;
   std::shared_ptr<CarriedRows> carried;
   const auto stopped = std::make_shared<std::vector<std::size_t>>();
   const auto take = [&](LastRecords last) {
@@ -297,9 +298,13 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
     check_endings(earlier, last, job, seeds);
     check_uncut(earlier, last, job.timeline);
     check_chosen_wind(earlier, last, job, seeds);
-    for (std::size_t row = 0; row < seeds.size(); ++row)
-      if (last.endings[row] == static_cast<double>(Ending::left_domain))
-        note_outsider(job, seeds[row], (last.rows_before + row) / seeding.continued);
+    for (std::size_t row = 0; row < seeds.size(); ++row) {
+      if (last.endings[row] != static_cast<double>(Ending::left_domain)) continue;
+      note_outsider(job, seeds[row], (last.rows_before + row) / seeding.continued);
+      has_departures = true;
+    }
+    if (last.rows_after == 0 && last.handover)
+      take_over(job, *last.handover, has_departures, coordinates.factors[2]);
     std::ranges::copy(refuse_or_stop_outsiders(earlier, job, drops, seeds, last.rows_before),
                       std::back_inserter(*stopped));
     carried->append(seeds);

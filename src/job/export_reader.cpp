@@ -89,6 +89,9 @@ class Export {
         found.variables.push_back({name, "", std::vector(rows_, Seed::left_out)});
     std::istringstream lines(text("releases"));
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
+    if (const std::string line = text("handover"); !line.empty() && !(found.handover = Handover::parse(line)))
+      origin_.refuse(
+          "its attribute tidewright_handover has been changed; restore it, or export the job again");
     check_numbers(found.members);
     found.calendar = array("time").text("calendar");
     if (const Array* z = container_->find("z")) {

@@ -42,7 +42,8 @@ struct Grid {
   // These two are set once the physics' columns are known.
   std::string vertical_units;
   AirSum air_sum = AirSum::none;
-  std::optional<PackedSamples> samples;  // if set, they are its cells along x, and it has no edges
+  std::optional<bool> is_within_the_mesh;  // if set, the field has a mesh, and no cell reaches beyond it
+  std::optional<PackedSamples> samples;    // if set, they are its cells along x, and it has no edges
 
   static std::vector<double> even_edges(double from, double to, double cells) {
     std::vector<double> edges;
@@ -69,6 +70,7 @@ struct Grid {
     visit(10, weight_is);
     visit(11, class_is);
     visit(12, samples);
+    visit(13, is_within_the_mesh);
   }
 };
 

@@ -18,6 +18,8 @@ constexpr double far = std::numeric_limits<double>::max();
 // A stored job has no values of its field, so the walls of a column are bounded by the Earth's extremes.
 constexpr double ground_pressure_min = 30'000, ground_pressure_max = 110'000;  // Pa
 constexpr double mean_temperature_min = 180;                                   // K
+constexpr double ground_altitude_max = 9000;                                   // m
+constexpr double top_altitude_share_min = 0.85;  // of the top level's altitude in any other column
 
 bool has_walls(const field::Description& field) {
   return field.axes[2].points.size() > 1 && field.axes[2].period == 0;
@@ -28,7 +30,51 @@ bool is_ours(const Job& job, const std::string& name) {
   return !job.physics.builtin.empty() || std::ranges::count(job.physics.columns, name, &Column::name) == 0;
 }
 
+// The z of the top level over a ground at that pressure, unless z is a height.
+double top_over(const field::Description& field, double pascals) {
+  const field::Vertical& vertical = field.vertical;
+  return vertical.is_hybrid() ? vertical.ap[0] + vertical.b[0] * pascals / vertical.pascals_per_unit
+                              : field.axes[2].points.front();
+}
+
 }  // namespace
+
+double height_min(const field::Description& field, std::optional<double> ground_pascals) {
+  if (!has_walls(field)) return far;
+  if (field.vertical.heights)
+    return top_altitude_share_min * field.axes[2].points.back() - ground_altitude_max;
+  const double ground = ground_pascals.value_or(ground_pressure_min),
+               top = top_over(field, ground) * field.vertical.pascals_per_unit;
+  return top > 0 ? field::metres_per_kelvin * mean_temperature_min * detail::log(ground / top) : far;
+}
+
+bool is_within_the_mesh(const field::Description& field, const Grid& grid) {
+  constexpr int points_on_a_side = 4096;
+  if (!field.mesh || !*field.mesh->locator) return false;
+  const auto mesh = field::Grid::of(field);
+  const auto& [x, y, z] = grid.edges;
+  for (int n = 0; n <= points_on_a_side; ++n) {
+    const double part = static_cast<double>(n) / points_on_a_side,
+                 across = std::lerp(x.front(), x.back(), part), up = std::lerp(y.front(), y.back(), part);
+    if (!mesh->has_cell_at(across, y.front()) || !mesh->has_cell_at(across, y.back()) ||
+        !mesh->has_cell_at(x.front(), up) || !mesh->has_cell_at(x.back(), up))
+      return false;
+  }
+  return true;
+}
+
+bool has_open_walls(const field::Description& field) {
+  return field.vertical.top_and_bottom == field::Boundary::leave && has_walls(field);
+}
+
+bool may_be_past_the_levels(const field::Description& field, double z) {
+  const std::vector<double>& levels = field.axes[2].points;
+  // The axis is one column's, so half of its depth is left as a margin.
+  if (field.vertical.heights)
+    return !field.vertical.has_ground() || height_min(field) < 0 ||
+           !(z < (levels.front() + levels.back()) / 2);
+  return !(z > top_over(field, ground_pressure_max)) || (!field.vertical.has_ground() && z >= levels.back());
+}
 
 // Warm air is thicker than the standard atmosphere.
 double height_max(const field::Description& field) {
@@ -90,19 +136,13 @@ bool is_past_an_open_wall(const Job& job, const Grid& grid, Span layer) {
                        (job.seeding.outsiders && job.seeding.outsiders->is_past_the_levels);
   if (!is_open || !has_walls(job.field)) return false;
   if (vertical.heights) return true;  // the axis is one column's, and says nothing of another's walls
-  const auto top_over = [&](double pascals) {
-    return vertical.is_hybrid() ? vertical.ap[0] + vertical.b[0] * pascals / vertical.pascals_per_unit
-                                : job.field.axes[2].points.front();
-  };
   if (is_layered_by_z(job, grid)) {
-    return layer[0] < top_over(ground_pressure_max) ||
+    return layer[0] < top_over(job.field, ground_pressure_max) ||
            (layer[1] > job.field.axes[2].points.back() && !vertical.has_ground());
   }
   // A recorded variable may have any value beyond a wall.
   if (grid.vertical != "height" || !vertical.has_ground()) return true;
-  const double top = top_over(ground_pressure_min) * vertical.pascals_per_unit;
-  return top > 0 &&
-         layer[1] > field::metres_per_kelvin * mean_temperature_min * detail::log(ground_pressure_min / top);
+  return layer[1] > height_min(job.field);
 }
 
 std::vector<double> counting_edges(const Job& job, const Grid& grid) {

@@ -12,6 +12,19 @@ bool reaches(const field::Description& field, int axis, Span span);
 // No particle is higher, in metres above any ground.
 double height_max(const field::Description& field);
 
+// The top level is at least this far above any ground, or above one at that pressure in Pa. It may be
+// negative.
+double height_min(const field::Description& field, std::optional<double> ground_pascals = std::nullopt);
+
+// Whether the field has a mesh whose points are known, and it has the whole rim of the grid.
+bool is_within_the_mesh(const field::Description& field, const Grid& grid);
+
+// Whether a particle can leave by the top or the bottom.
+bool has_open_walls(const field::Description& field);
+// Whether a particle that has left the field at this z may have done so by the top, or by a bottom that is no
+// ground. The z may be NaN.
+bool may_be_past_the_levels(const field::Description& field, double z);
+
 // Bad input, if no particle can ever be in the grid. Its vertical_units are known.
 Result<> check_reach(const Job& job, const Grid& grid);
 

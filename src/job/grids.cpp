@@ -60,7 +60,7 @@ void read_weight(const Section& section, const Physics& physics, Grid& grid) {
   using enum Grid::WeightKind;
   if (section.has("weight")) grid.weight = section.text("weight", "\"mass\"");
   if (!section.has("weight_is")) return;
-  if (!section.has("weight") && !decays(physics))
+  if (!section.has("weight") && !may_decay(physics))
     section.refuse("weight_is", "has no use without a weight; remove it");
   const std::string kind = section.text("weight_is", "\"factor\"");
   if (kind != "factor" && kind != "amount") section.refuse("weight_is", R"(must be "factor" or "amount")");
@@ -141,6 +141,7 @@ Result<> complete(Grid& grid, const Job& job) {
     grid.vertical_units = job.field.axes[2].units;
   if (grid.vertical == "height" && grid.vertical_units.empty()) grid.vertical_units = std::string("m");
   TW_TRY(check_reach(job, grid));
+  if (is_within_the_mesh(job.field, grid)) grid.is_within_the_mesh = true;
   if (!vertical.has_air() || grid.edges[2].empty()) return {};
   if (metres_in(grid.vertical_units) > 0) grid.air_sum = Grid::AirSum::over_density;
   if (pascals_in(grid.vertical_units) > 0 && vertical.temperature) grid.air_sum = Grid::AirSum::times_density;
@@ -192,16 +193,23 @@ bool decays(const Physics& physics) {
   return (days && *days > 0) || deposits(physics);
 }
 
+bool may_decay(const Physics& physics) { return physics.builtin.empty() || decays(physics); }
+
+std::string_view how_to_get_an_inert_footprint(const Physics& physics) {
+  return deposits(physics)
+             ? "For an inert gas, trace it without settling and deposition"
+             : R"(For a gas that does not decay, add weight_is = "factor" in its place, or --weight-is factor)";
+}
+
 void warn_of_unseen_decay(const Job& job) {
   for (const Grid& grid : job.grids) {
     if (job.timeline.dt > 0 || !decays(job.physics) || !grid.weight.empty() || grid.edges[2].empty() ||
-        grid.weight_is == Grid::WeightKind::factor)
+        (grid.weight_is == Grid::WeightKind::factor && !settles(job.physics)))
       continue;
     fmt::print(stderr,
                "tidewright: warning: the grid \"{}\" counts particles, so it does not see half_life_days or "
-               "deposition. For "
-               "a footprint, add weight = \"mass\"; or if nothing is to decay, weight_is = \"factor\"\n",
-               grid.name);
+               "deposition. For a footprint, add weight = \"mass\". {}\n",
+               grid.name, how_to_get_an_inert_footprint(job.physics));
   }
 }
 

@@ -23,6 +23,9 @@ Result<> complete_grids(Job& job);
 // What each grid's weight is, from as little of a job file as says so.
 field::Decisions decisions_on_weights(const Section& root, const Physics& physics);
 bool decays(const Physics& physics);  // or is deposited, which a grid without a weight does not see
+// Likewise, or if it is the user's, whose own code may do so.
+bool may_decay(const Physics& physics);
+std::string_view how_to_get_an_inert_footprint(const Physics& physics);
 // An export refuses such a grid's footprint. This says so before the tracing, when its sums may be all that
 // is wanted.
 void warn_of_unseen_decay(const Job& job);

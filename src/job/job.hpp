@@ -38,12 +38,14 @@ struct Timeline {
 struct Outsiders {
   std::vector<std::uint64_t> counts;  // by member
   Step first_release = ~Step{0};
-  bool is_past_the_levels = false;  // one is above the top, or below a bottom that is no ground
+  bool is_past_the_levels = false;    // one is above the top, or below a bottom that is no ground
+  std::optional<bool> may_be_within;  // if set, one was outside an earlier job's field, and this one is wider
 
   void fields(auto& visit) {
     visit(1, counts);
     visit(2, first_release);
     visit(3, is_past_the_levels);
+    visit(4, may_be_within);
   }
 };
 

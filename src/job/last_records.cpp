@@ -42,6 +42,7 @@ Result<LastRecords> last_records_of_job(const DoneJob& done, TrajectoryRange ran
                     .calendar = job.field.calendar,
                     .wind = job.field.variables.empty() ? "" : job.field.variables[0].name,
                     .z_datum = job.field.vertical.datum(),
+                    .handover = Handover::of(job),
                     .rows_before = range.first,
                     .rows_after = job.trajectories() - range.end};
   for (const Column& column : job.physics.columns) found.variables.push_back({column.name, column.units});

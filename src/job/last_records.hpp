@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "job/outsiders.hpp"
 #include "job/section.hpp"
 #include "job/track.hpp"
 
@@ -23,6 +24,7 @@ struct LastRecords {
   std::string z_positive, calendar;  // empty if it does not say
   std::string wind;                  // the first component's name; empty for an export whose job named none
   std::optional<field::Datum> z_datum;
+  std::optional<Handover> handover;  // an export of 0.16.0 or earlier has none
   // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
   double start = NAN, end = NAN, every = NAN;
   std::vector<bool> is_full;

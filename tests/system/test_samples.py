@@ -333,7 +333,6 @@ def test_the_ground_and_the_temperature_decide_whether_a_station_is_above_the_to
         run([0], [10_000], temperature="t")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="samples-01")
 def test_a_station_above_the_top_is_refused_behind_many_higher_ones() -> None:
     data = air(np.arange(340.0, 361), np.arange(-10.0, 11))
     data["sp"] = (0 * data.sp + np.where(data.lat > 3, 6e4, 99e3)[:, None]).assign_attrs(units="Pa")

@@ -57,6 +57,7 @@ Samples samples_in(const Section& section, const std::string& path, const Job& j
   const bool descends = read_levels(section, samples);
   const std::string rule = section.has("outside") ? section.text("outside", "\"drop\"") : "refuse";
   if (rule != "refuse" && rule != "drop") section.refuse("outside", R"(must be "refuse" or "drop")");
+  if (rule == "drop") samples.drops = true;
   try {
     read_sample_table(path, job, rule == "drop", samples);
   } catch (const Table::Malformed& malformed) {

@@ -58,6 +58,7 @@ struct Stored {
     visit.compressed(12, sites);
     visit.compressed(13, dropped);
     visit.compressed(14, kernels);
+    visit(15, samples.drops);
   }
 };
 

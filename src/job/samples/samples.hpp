@@ -23,6 +23,7 @@ struct Samples {
   double radius = 0, depth = 0;  // in metres
   double molar_mass = 0;         // in g/mol; 0 if it is not given
   Step window = 1;
+  std::optional<bool> drops;  // if set, a row outside the field is NaN, and is not refused
   std::vector<Row> rows;
   std::vector<std::string> names;
   std::vector<double> levels;  // of the kernels, ascending: in Pa, or else as shares of the ground's pressure

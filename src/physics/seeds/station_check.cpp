@@ -2,59 +2,167 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
+#include "dataset/source.hpp"
 #include "field/air.hpp"
+#include "field/edges.hpp"
+#include "field/maths.hpp"
 #include "job/buried.hpp"
+#include "job/grid_reach.hpp"
 #include "job/samples/samples.hpp"
+#include "job/times.hpp"
 #include "job/windows.hpp"
 
 namespace tidewright::physics {
 namespace {
 
+namespace maths = field::maths;
 using Row = job::Samples::Row;
 
-constexpr std::size_t places_max = 200;
-constexpr double relief_max = 6500;  // in metres, by which one place has more air above it than another
+constexpr double overhang_max = 0.01;  // of a layer that counts as under the top
+
+// The centre of a circle of radius 1, and rings of 6 and 12 points.
+std::vector<job::Span> points_of_a_circle() {
+  std::vector<job::Span> points = {{0, 0}};
+  for (const int count : {6, 12})
+    for (int n = 0; n < count; ++n) {
+      const double angle = 2 * maths::pi * n / count, radius = count / 12.0;
+      points.push_back({radius * maths::cos(angle), radius * maths::sin(angle)});
+    }
+  return points;
+}
+
+// The top level's height above the ground. Its functions throw an Error if the field cannot be read.
+class Ceiling {
+ public:
+  Ceiling(const job::Job& job, const field::Bricks& bricks, field::BrickProvider& source)
+      : field_(job.field),
+        bricks_(bricks),
+        whole_(bricks, field::best_instruction_set(), [&source](field::BrickKey key) {
+          Result<field::BrickValues> values = source.get(key);
+          if (!values) throw values.error();
+          return std::move(*values);
+        }) {}
+
+  field::BrickIndex brick_of(const Row& row) const {
+    return wall_bricks_.containing(place_at(row.lon, row.lat));
+  }
+  void look_at(std::uint32_t member, std::array<std::uint32_t, 2> snapshots) {
+    member_ = member, snapshots_ = snapshots;
+    wall_brick_ = whole_brick_ = std::nullopt;
+  }
+
+  // Its height there if that is under `metres`. A gap in the field gives nothing, since particles end in it.
+  std::optional<double> if_under(double metres, double lon, double lat, double time) {
+    field::Vec place = place_at(lon, lat);
+    focus(walls_, wall_brick_, wall_bricks_.containing(place));
+    const job::Airspace airspace(walls_, place, time);
+    if (std::isnan(airspace.top())) return std::nullopt;
+    double height = airspace.top() - airspace.ground();
+    if (!field_.vertical.heights) {
+      if (metres <= job::height_min(field_, airspace.ground() * field_.vertical.pascals_per_unit))
+        return std::nullopt;
+      place[2] = airspace.top();
+      if (field_.vertical.temperature) focus(whole_, whole_brick_, bricks_.containing(place));
+      height = field::Air(field_, field_.vertical.temperature ? whole_ : walls_).height(place, time);
+    }
+    return height < metres ? std::optional(height) : std::nullopt;
+  }
+
+ private:
+  field::Vec place_at(double lon, double lat) const {
+    field::Vec place = {lon, std::clamp(lat, -90.0, 90.0), field_.axes[2].points.front()};
+    edges_.wrap(place);
+    return place;
+  }
+  void focus(field::Sampler& sampler, std::optional<field::BrickIndex>& current, field::BrickIndex brick) {
+    if (std::exchange(current, brick) != brick) sampler.focus_on(member_, brick, snapshots_);
+  }
+
+  const field::Description& field_;
+  const field::Bricks& bricks_;
+  const field::Edges edges_{bricks_};
+  const field::Bricks wall_bricks_{field_, {.cells = {32, 32, field_.axes[2].cells()}}};
+  dataset::Source wall_source_{wall_bricks_, 64 * MiB};
+  field::Sampler walls_{wall_bricks_, field::best_instruction_set(),
+                        job::fetch_walls(wall_bricks_, wall_source_)};
+  field::Sampler whole_;
+  std::uint32_t member_ = 0;
+  std::array<std::uint32_t, 2> snapshots_{};
+  std::optional<field::BrickIndex> wall_brick_, whole_brick_;
+};
+
+// Empty if the row's layer is under the top throughout its circle.
+std::string why_past_the_top(const job::Job& job, const job::Samples& samples, const Row& row, Step step,
+                             Ceiling& ceiling) {
+  static const std::vector<job::Span> points = points_of_a_circle();
+  const auto [low, high] = samples.layer_of(row);
+  const auto [across, up] = samples.reach_of(row, job.field);
+  const double time = job.timeline.time_at(step);
+  for (const auto [east, north] : points) {
+    const std::optional<double> top = ceiling.if_under(high - overhang_max * (high - low),
+                                                       row.lon + east * across, row.lat + north * up, time);
+    if (!top) continue;
+    return fmt::format(
+        "the station {} m above ({}, {}) {} above the top level, which is {:.0f} m above the ground "
+        "{} at {}",
+        row.height, row.lon, row.lat,
+        row.height > *top ? "is" : fmt::format("has a layer up to {} m, and so reaches", high), *top,
+        east == 0 && north == 0 ? "there" : "within its circle", job::moment_text(time, job.field));
+  }
+  return {};
+}
+
+// `rows` are in order of time. Returns whether it dropped any.
+Result<bool> check_rows(const job::Job& job, const std::string& name, job::Samples& samples,
+                        const std::vector<Row*>& rows, Ceiling& ceiling) {
+  const job::Windows windows(job);
+  const auto steps_of = [&](const Row* row) { return samples.steps_of(*row, job.timeline); };
+  bool has_dropped = false;
+  for (std::uint32_t window = 0; window < windows.count(); ++window) {
+    const Step begin = windows.begin(window), end = windows.end(window);
+    std::vector<std::pair<field::BrickIndex, Row*>> current;
+    for (auto row =
+             std::ranges::partition_point(rows, [&](const Row* each) { return steps_of(each)[1] <= begin; });
+         row != rows.end() && steps_of(*row)[0] <= end; ++row)
+      current.emplace_back(ceiling.brick_of(**row), *row);
+    std::ranges::sort(current);
+    for (std::uint32_t member = 0; member < job.field.members; ++member) {
+      ceiling.look_at(member, windows.snapshots(window));
+      for (const auto& [brick, row] : current) {
+        // Between two snapshots the top moves one way, so it is lowest at the first or the last step.
+        for (const Step step : steps_of(row)) {
+          const std::string why =
+              row->is_dropped ? ""
+                              : why_past_the_top(job, samples, *row, std::clamp(step, begin, end), ceiling);
+          if (why.empty()) continue;
+          if (!samples.drops)
+            return bad_input(fmt::format(
+                R"(sample "{}": {}{}; move or remove it, give a smaller depth, or set outside = "drop")",
+                name, why, job.field.members > 1 ? fmt::format(" in member {}", member) : ""));
+          row->is_dropped = has_dropped = true;
+        }
+      }
+    }
+  }
+  return has_dropped;
+}
 
 }  // namespace
 
-Result<> check_stations(const job::Job& job, const field::Bricks& bricks, field::BrickProvider& source) try {
-  for (const job::Grid& grid : job.grids) {
+Result<> check_stations(job::Job& job, const field::Bricks& bricks, field::BrickProvider& source) try {
+  for (job::Grid& grid : job.grids) {
     if (!grid.samples) continue;
     Result<job::Samples> samples = job::unpack(*grid.samples);
     TW_TRY(samples);
-    std::vector<Row>& rows = samples->rows;
-    std::erase_if(rows, [](const Row& row) { return row.is_dropped || row.is_column(); });
-    std::ranges::stable_sort(rows, std::greater(), &Row::height);
-    field::Sampler sampler(bricks, field::best_instruction_set(), [&](field::BrickKey key) {
-      Result<field::BrickValues> values = source.get(key);
-      if (!values) throw values.error();
-      return std::move(*values);
-    });
-    const job::Windows windows(job);
-    std::set<std::pair<double, double>> places;
-    for (const Row& row : rows) {
-      if (places.size() == places_max) break;
-      if (!places.emplace(row.lon, row.lat).second) continue;
-      const Step step = samples->steps_of(row, job.timeline)[0] - 1;
-      const field::Vec place = {row.lon, row.lat, job.field.axes[2].points.front()};
-      const double time = job.timeline.time_at(step);
-      sampler.focus_on(0, bricks.containing(place), windows.snapshots(windows.containing(step)));
-      const field::Air air(job.field, sampler);
-      const job::Airspace airspace(sampler, place, time);
-      if (std::isnan(airspace.top())) continue;
-      if (airspace.is_above_top(air.z_at_height(place, time, row.height))) {
-        return bad_input(fmt::format(
-            R"(sample "{}": the station {} m above ({}, {}) is above the top level, which is {:.0f} m above )"
-            "the ground there; move or remove it",
-            grid.name, row.height, row.lon, row.lat, air.height({row.lon, row.lat, airspace.top()}, time)));
-      }
-      // Then every lower station is in the air too, and need not be read.
-      if (const double z = air.z_at_height(place, time, row.height + relief_max);
-          std::isfinite(z) && !airspace.is_above_top(z))
-        break;
-    }
+    std::vector<Row*> doubtful;
+    for (const double sure = job::height_min(job.field); Row & row : samples->rows)
+      if (!row.is_dropped && !row.is_column() && samples->layer_of(row)[1] > sure) doubtful.push_back(&row);
+    if (doubtful.empty()) continue;
+    std::ranges::stable_sort(doubtful, {}, &Row::time);
+    Ceiling ceiling(job, bricks, source);
+    const Result<bool> has_dropped = check_rows(job, grid.name, *samples, doubtful, ceiling);
+    TW_TRY(has_dropped);
+    if (*has_dropped) grid.samples = job::pack(*samples);
   }
   return {};
 } catch (const Error& error) {
