@@ -9,7 +9,8 @@ from .command import BadInput
 from .fills import check_lost_fill, note_fills
 from .joins import check_join
 from .limits import settle_limits
-from .origins import origins_of, sources_of
+from .netcdf import open_raw
+from .origins import origins_of, sources_of, unreadable_ignored
 
 
 def is_flux_map(key: str, value: Any) -> bool:
@@ -26,7 +27,7 @@ def write_fluxes(table: dict[str, Any], folder: Path) -> None:
         if not isinstance(data := keys.get("files"), xr.Dataset | xr.DataArray):
             continue
         if isinstance(data, xr.DataArray):
-            data = data.to_dataset(name=str(keys.get("variable") or data.name or "flux"))
+            data = data.to_dataset(name=str(keys.get("variable") or data.name or "flux")).assign_attrs(_of_its_file(data))
         maps = [str(name) for name in data.data_vars if not str(name).endswith(("bnds", "bounds"))]
         name = keys.get("variable", maps[0] if len(maps) == 1 else None)
         if name not in maps:
@@ -40,6 +41,14 @@ def write_fluxes(table: dict[str, Any], folder: Path) -> None:
                 variable.encoding = {"units": "seconds since 1970-01-01", "dtype": "float64"}
         data.to_netcdf(folder / f"flux-{nth}.nc")
         release["flux"] = keys | {"files": [f"flux-{nth}.nc"], "variable": name}
+
+
+def _of_its_file(array: xr.DataArray) -> dict[Any, Any]:
+    """The file's attributes may give the sign or the species. xarray forgets the source once values are changed."""
+    if "source" in array.encoding:
+        with unreadable_ignored(), open_raw(str(array.encoding["source"])) as raw:
+            return {key: value for key, value in raw.attrs.items() if isinstance(value, str)}
+    return {}
 
 
 def _with_marks_settled(data: xr.Dataset, name: str) -> xr.Dataset:

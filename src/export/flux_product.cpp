@@ -42,8 +42,8 @@ struct Fluxes {
       maps.emplace_back(keys, std::filesystem::absolute(request.flux_file).parent_path(), job, grid,
                         held_bytes_max / names.size());
       std::ranges::copy(maps.back().map().paths(), std::back_inserter(reader.inputs));
-      if (!keys.has("molar_mass")) continue;
-      const double own = keys.positive("molar_mass", "44.01");
+      const double own = maps.back().map().meaning().molar_mass;
+      if (own == 0) continue;
       if (molar_mass != 0 && own != molar_mass)
         keys.refuse("molar_mass",
                     fmt::format("the gas has {} g/mol elsewhere; give one molar mass", molar_mass));

@@ -15,6 +15,7 @@
 #include "export/sparse_grid.hpp"
 #include "export/zarr_store.hpp"
 #include "job/grids.hpp"
+#include "job/molar_mass.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -203,6 +204,8 @@ Result<> check(const job::Job& job, const GridRequest& request) {
     return bad_input("--weight-is is only for --as footprint of a grid that has a weight");
   if (request.class_is && (request.quantity != Quantity::footprint || grid.class_column.empty()))
     return bad_input("--class-is is only for --as footprint of a grid that has classes");
+  if (request.molar_mass != 0 && !job::is_a_molar_mass(request.molar_mass))
+    return bad_input(fmt::format("--molar-mass {}", job::molar_mass_rule));
   if (request.only_member >= job.field.members)
     return bad_input(fmt::format("--member must be from 0 to {}", job.field.members - 1));
   if (request.only_class >= grid.classes)

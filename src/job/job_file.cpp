@@ -16,6 +16,7 @@
 #include "job/inputs.hpp"
 #include "job/levels.hpp"
 #include "job/ocean.hpp"
+#include "job/releases.hpp"
 #include "job/samples/sample_keys.hpp"
 #include "job/seeds.hpp"
 #include "job/series.hpp"
@@ -403,6 +404,11 @@ Result<Outline> read_outline(const fs::path& file, const std::vector<std::string
     Outline outline{job.field, job.field.decisions};
     std::ranges::copy(job.physics.decisions, std::back_inserter(outline.decisions));
     std::ranges::copy(decisions_on_weights(root, job.physics), std::back_inserter(outline.decisions));
+    const auto has_flux = [](const Section& release) { return release.has("flux"); };
+    if (root.section("time").has("step") && std::ranges::any_of(root.sections("release"), has_flux)) {
+      job.timeline = timeline_in(root.section("time"), job.field);
+      std::ranges::copy(decisions_on_fluxes(root, folder, job), std::back_inserter(outline.decisions));
+    }
     return outline;
   });
 }

@@ -89,6 +89,17 @@ void share_out(std::uint64_t particles, std::span<Release* const> releases) {
 
 }  // namespace
 
+field::Decisions decisions_on_fluxes(const Section& root, const std::filesystem::path& folder, Job& job) {
+  field::Decisions decisions;
+  for (const Section& section : root.sections("release")) {
+    if (!section.has("flux")) continue;
+    Release release = release_in(section, job);
+    const flux::Inventory inventory = flux::read_inventory(section, folder, job, release);
+    std::ranges::move(flux::summary_of(inventory, job, release, section), std::back_inserter(decisions));
+  }
+  return decisions;
+}
+
 void read_releases(const Section& root, const Section& particles, const std::filesystem::path& folder,
                    Submission& submission) {
   Job& job = submission.job;
@@ -107,9 +118,12 @@ void read_releases(const Section& root, const Section& particles, const std::fil
     if (section.has("file") && section.has("flux"))
       section.refuse("flux", "the file places them too; remove one or the other");
     section.has("file") ? for_each_row(section, folder, job, add) : add(section);
-    if (section.has("flux"))
-      inventories.try_emplace(seeding.releases.size() - 1, section,
-                              flux::read_inventory(section, folder, job, seeding.releases.back()));
+    if (!section.has("flux")) continue;
+    flux::Inventory inventory = flux::read_inventory(section, folder, job, seeding.releases.back());
+    for (const auto& [subject, choice, evidence] :
+         flux::summary_of(inventory, job, seeding.releases.back(), section))
+      fmt::print(stderr, "{}: {}, by {}\n", subject, choice, evidence);
+    inventories.try_emplace(seeding.releases.size() - 1, section, std::move(inventory));
   }
   std::uint64_t counted = 0;
   std::vector<Release*> uncounted;

@@ -12,4 +12,8 @@ namespace tidewright::job {
 void read_releases(const Section& root, const Section& particles, const std::filesystem::path& folder,
                    Submission& submission);
 
+// What each flux map releases. It reads their values, and draws no particles. The job has its field and
+// timeline.
+field::Decisions decisions_on_fluxes(const Section& root, const std::filesystem::path& folder, Job& job);
+
 }  // namespace tidewright::job

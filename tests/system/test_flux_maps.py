@@ -177,7 +177,8 @@ MONTHS = 2 / 29 + 1 / 31  # that the run lasts
         ("g C m-2 month-1", {"molar_mass": 12.011}, {}, GLOBE * 1e-3 * MONTHS),
         ("tonne carbon/cell", {"molar_mass": 12.011}, {}, CELLS * 1e3 * MONTHS),
         ("Tg", {}, {"standard_name": "emission_expressed_as_carbon_dioxide"}, CELLS * 1e9 * MONTHS),
-        ("Tonnes", {"units": "t/yr"}, {}, CELLS * 1e3 * 3 / 366),
+        ("Tonnes", {"units": "t/month"}, {}, CELLS * 1e3 * MONTHS),
+        ("", {"units": "t/yr"}, {}, CELLS * 1e3 * 3 / 366),
         ("kg m-2 3h-1", {}, {}, GLOBE * 24),
         ("g/m2/8 days", {}, {}, GLOBE * 3e-3 / 8),
         (
@@ -186,7 +187,7 @@ MONTHS = 2 / 29 + 1 / 31  # that the run lasts
             {"standard_name": "x_expressed_as_carbon"},
             2 * CELLS * 3 * DAY,
         ),
-        ("", {"units": "kg CO2 s-1"}, {"standard_name": "x_expressed_as_carbon"}, CELLS * 3 * DAY),
+        ("kg CO2 s-1", {"units": "kg CO2 s-1"}, {"standard_name": "x_expressed_as_carbon"}, CELLS * 3 * DAY),
         ("kg s-1", {"positive": "down"}, {}, -CELLS * 3 * DAY),
         (
             "kg m-2 s-1",

@@ -6,10 +6,12 @@
 #include <cmath>
 
 #include "dataset/cf/packing.hpp"
+#include "dataset/cf/prose.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/paths.hpp"
 #include "dataset/watched.hpp"
+#include "job/flux/marks.hpp"
 #include "platform/real/objects/objects.hpp"
 
 namespace tidewright::job::flux {
@@ -74,6 +76,17 @@ Result<const Array*> find_variable(const Container& container, const std::string
   return array;
 }
 
+// Whether a dimension without dates may count times: by its words, or by being as bare as "n".
+bool may_count_times(const cf::Variable& variable, const Dimension& dimension) {
+  const Array* numbers = variable.container().find(dimension.name);
+  const std::string words = cf::words_of(
+      dimension.name + " " + (numbers ? numbers->text("long_name") + " " + numbers->text("units") : ""));
+  const auto is_time = [&](const Dimension& each) { return variable.role_of(each) == cf::time; };
+  return cf::has_any_of(words, {"time", "month", " mon ", "day", " doy ", "hour", "year", "date", "week",
+                                "season", "step", "record", "period"}) ||
+         (dimension.name.size() <= 2 && std::ranges::none_of(variable.array().dimensions, is_time));
+}
+
 // The one that is neither of the axes, and has more than one value.
 Result<std::optional<std::size_t>> find_records(const cf::Variable& variable,
                                                 const std::array<Axis, 2>& axes) {
@@ -84,10 +97,11 @@ Result<std::optional<std::size_t>> find_records(const cf::Variable& variable,
   for (std::size_t d = 0; d < dimensions.size(); ++d) {
     if (d == axes[0].dimension || d == axes[1].dimension || dimensions[d].length == 1) continue;
     const cf::Role role = variable.role_of(dimensions[d]);
-    if (found || role == cf::z || role == cf::member)
-      return variable.refuse(
-          fmt::format(R"(a flux map has only times, latitudes and longitudes; select or sum along "{}")",
-                      dimensions[found && role == cf::time ? *found : d].name));
+    if (found || (role != cf::time && (role != cf::unknown || !may_count_times(variable, dimensions[d]))))
+      return variable.refuse(fmt::format(
+          R"(a flux map has only times, latitudes and longitudes; select or sum along "{}"{})",
+          dimensions[found && role == cf::time ? *found : d].name,
+          !found && role == cf::unknown ? R"(, or if that is its time, rename it to "time")" : ""));
     if (dimensions[d].length > records_max)
       return variable.refuse("it has millions of records; select those of the run");
     found = d;
@@ -95,19 +109,10 @@ Result<std::optional<std::size_t>> find_records(const cf::Variable& variable,
   return found;
 }
 
-// Such as -9999 or 1e20. A flux may well be 1e12, in molecules.
-bool is_surely_a_mark(double value) {
-  const double size = std::abs(value);
-  return size < 1e9
-             ? looks_like_a_mark(value)
-             : size >= 1e29 ||
-                   (size > 1e14 && std::abs(size / std::pow(10, std::round(std::log10(size))) - 1) < 1e-6);
-}
-
 }  // namespace
 
 struct Map::Findings {
-  double least = 0, most = 0;
+  Extreme negative, positive;
   std::vector<bool> has_values;  // by record
 };
 
@@ -120,7 +125,7 @@ Map::Map(const Section& keys, const std::filesystem::path& folder, const field::
   keys.allow_only({"files", "variable", "units", "molar_mass", "positive", "dated", "start", "every"});
   paths_ = match(*objects_, keys, {.folder = folder});
   const std::vector<Dates> dates = open(release);
-  periods_ = periods_within(release.period, dates, meaning_.per, calendar_, keys);
+  periods_ = periods_within(release.period, dates, meaning(), calendar_, keys);
 
   for (const Period& period : periods_) records_.push_back({period.file, period.record, period.time[0]});
   std::ranges::sort(records_);
@@ -137,15 +142,22 @@ Map::Map(const Section& keys, const std::filesystem::path& folder, const field::
 
   for (const int a : {0, 1})
     for (const Cell& cell : axes_[a].cells)
-      weights_[a].push_back((a == 0 ? 1 : meaning_.kg) *
-                            (meaning_.is_per_square_metre ? field.radius * cell.size : cell.share));
+      weights_[a].push_back((a == 0 ? 1 : meaning().kg) *
+                            (meaning().is_per_square_metre ? field.radius * cell.size : cell.share));
+
+  for (const Period& period : periods_)
+    least_rate_ =
+        std::min(least_rate_, std::abs(meaning().kg) * period.share / (period.time[1] - period.time[0]));
+  const auto whole_size = [](const Cell& cell) { return cell.size / cell.share; };
+  for (int a = 0; a < 2 && !meaning().is_per_square_metre; ++a)
+    least_rate_ /= field.radius * whole_size(std::ranges::max(axes_[a].cells, {}, whole_size));
 }
 
 std::vector<Dates> Map::open(const Release& release) {
   struct Header {
     File file;
     std::array<Axis, 2> axes;
-    Meaning meaning;
+    Reading reading;
     Dates dates;
   };
   const auto read_header = [&](platform::Objects& objects, const std::string& path) -> Result<Header> {
@@ -153,7 +165,8 @@ std::vector<Dates> Map::open(const Release& release) {
     const Request request{.format = format_of(buffered, path)};
     if (request.format == field::Format::grib)
       return bad_input(fmt::format(
-          "{} is GRIB, whose messages do not say the sign of a flux; convert it, as `grib_to_netcdf` does",
+          "{} is GRIB, whose messages do not say the sign of a flux; convert it, as `grib_to_netcdf` does, "
+          R"(and add positive = "down" if values above 0 leave the air, as in the IFS, or else positive = "up")",
           path));
     const Result<field::File> file = find_file(buffered, request.format, path);
     TW_TRY(file);
@@ -174,10 +187,10 @@ std::vector<Dates> Map::open(const Release& release) {
     const Result<std::optional<std::size_t>> along = find_records(variable, header.axes);
     TW_TRY(along);
     header.file.time_dimension = *along;
-    header.meaning = meaning_of(variable, keys_);
     Result<Dates> dates = read_dates(variable, *along ? &(*array)->dimensions[**along] : nullptr, keys_);
     TW_TRY(dates);
     header.dates = std::move(*dates);
+    header.reading = meaning_of(variable, header.dates.times && !header.dates.times->means.empty(), keys_);
     return header;
   };
 
@@ -196,8 +209,8 @@ std::vector<Dates> Map::open(const Release& release) {
     for (std::size_t i = 0; i < some.size(); ++i) {
       if (const std::optional<Mistake>& mistake = mistakes[i]) throw Mistake(*mistake);
       Header header = or_refuse(std::move(some[i]), keys_);
-      if (files_.empty()) axes_ = header.axes, meaning_ = header.meaning;
-      if (header.axes != axes_ || header.meaning != meaning_)
+      if (files_.empty()) axes_ = header.axes, reading_ = header.reading;
+      if (header.axes != axes_ || header.reading.meaning != meaning())
         keys_.refuse("files", fmt::format("{} and {} differ in their {}; make them alike, or give each a "
                                           "[[release]] with its own period",
                                           paths_[0], paths_[first + i],
@@ -299,17 +312,19 @@ Result<Map::Findings> Map::read(const Block& block, Pages& pages, const Take& ta
       const std::uint64_t first = offset_of(rows().dimension, rows().cells[row].index) +
                                   (time ? offset_of(*time, records_[record].index) : 0);
       const auto weigh = [&](auto value_at) {
-        double least = findings.least, most = findings.most;
+        Extreme negative = findings.negative, positive = findings.positive;
         bool has_values = false;
         const double weight = weights_[1][row];
         for (std::size_t i = 0; i < kg.size(); ++i) {
           const double value = value_at(first + offsets[i]);
           has_values |= !std::isnan(value);
-          if (value < least || value > most) [[unlikely]]
-            (value < 0 ? least : most) = value;
+          if (value < -negative.next) [[unlikely]]
+            negative.add(-value);
+          if (value > positive.next) [[unlikely]]
+            positive.add(value);
           kg[i] = std::isnan(value) ? 0 : value * weights_[0][i] * weight;
         }
-        findings.least = least, findings.most = most;
+        findings.negative = negative, findings.positive = positive;
         if (has_values) findings.has_values[record - block.first_record] = true;
       };
       if (are_floats) {
@@ -334,14 +349,16 @@ void Map::read_and_check(const Take& take, const WantsRecord& wants) const {
   const auto refuse = [&](std::size_t record, const std::string& why) {
     keys_.refuse("files", cf::refusal(paths_[records_[record].file], variable_, why).value().message);
   };
-  const auto least = std::ranges::min_element(findings, {}, &Findings::least),
-             most = std::ranges::max_element(findings, {}, &Findings::most);
-  for (const auto& [found, value] : {std::pair(least, least->least), std::pair(most, most->most)}) {
-    if (is_surely_a_mark(value))
-      refuse(blocks[found - findings.begin()].first_record,
-             fmt::format("it holds {:.7g}, which looks like a mark for what is missing; give it that "
-                         "_FillValue, or replace those by 0",
-                         value));
+  Extreme negative, positive;
+  for (const Findings& each : findings) negative.add(each.negative), positive.add(each.positive);
+  if (const std::optional<double> mark = mark_among(negative, positive, least_rate_)) {
+    const auto has_it = [&](const Findings& each) {
+      return -each.negative.size == *mark || each.positive.size == *mark;
+    };
+    refuse(blocks[std::ranges::find_if(findings, has_it) - findings.begin()].first_record,
+           fmt::format("it holds {:.7g}, which looks like a mark for what is missing; give it that "
+                       "_FillValue, or replace those by 0",
+                       *mark));
   }
   std::vector<bool> has_values;
   for (std::size_t record = 0; record < records_.size(); ++record) has_values.push_back(!wants(record));

@@ -23,6 +23,8 @@ class Map {
       const Release& release);
 
   const std::vector<std::string>& paths() const { return paths_; }
+  const Meaning& meaning() const { return reading_.meaning; }
+  const Reading& reading() const { return reading_; }  // of the first file
   const Axis& columns() const { return axes_[0]; }
   const Axis& rows() const { return axes_[1]; }
   // Their records are numbered from 0, among those that the period needs.
@@ -72,7 +74,8 @@ class Map {
   std::vector<std::string> paths_;
   std::vector<File> files_;
   std::array<Axis, 2> axes_;
-  Meaning meaning_;
+  Reading reading_;
+  double least_rate_ = INFINITY;  // in kg m-2 s-1, that a value of 1 stands for in any cell and period
   std::array<std::vector<double>, 2> weights_;  // by column and by row: their product turns a value into kg
   std::vector<Period> periods_;
   std::vector<Record> records_;  // by file and index

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <set>
 
 #include "dataset/cf/means.hpp"
 #include "job/times.hpp"
@@ -12,7 +13,6 @@ namespace {
 
 using namespace dataset::cf;
 using field::Calendar;
-using Per = Meaning::Per;
 
 constexpr double day_s = 86'400;
 constexpr const char* how_to_date =
@@ -27,8 +27,61 @@ double start_of(double time, int months, int later, Calendar calendar) {
   return seconds_since_1970({date.year + nth / 12, nth % 12 + 1, 1}, calendar).value_or(NAN);
 }
 
-// By the keys `start` and `every`.
-void count_off(std::vector<Period>& records, Calendar calendar, const Section& keys) {
+// How many periods of the key `every` lie between two of a file's own times. Nothing, unless it is a whole
+// number. `months` is 0, 1 or 12, and otherwise a period is `length` seconds.
+std::optional<int> periods_between(double seconds, int months, double length) {
+  const double mean = months == 0   ? length
+                      : months == 1 ? 30.4 * day_s
+                                    : 365 * day_s,
+               count = std::round(seconds / mean);
+  // Months differ, and so do calendars' years. Labels may be rounded.
+  const double slack = months == 0 ? 0.1 * length : (2.5 + 0.5 * months * count) * day_s;
+  if (count > 1e8 || std::abs(seconds - count * mean) > slack) return std::nullopt;
+  return static_cast<int>(count);
+}
+
+double middle_of(const Period& record, std::span<const Dates> files) {
+  const Times& times = *files[record.file].times;
+  return times.means.empty() ? times.seconds[record.record] : times.means[record.record].middle();
+}
+
+// Sorts records that have dates, and gives each one's distance from the first, in periods of `every`. A
+// record that is missing thus leaves a gap, as it would without that key.
+std::vector<int> places_by_dates(std::span<Period> records, std::span<const Dates> files, int months,
+                                 double length, const Section& keys) {
+  const auto middle = [&](const Period& record) { return middle_of(record, files); };
+  const auto text = [&](const Period& record) {
+    const Dates& file = files[record.file];
+    return fmt::format("{} in {}", text_of(file.times->seconds[record.record], file.times->calendar),
+                       file.path);
+  };
+  std::ranges::stable_sort(records, {}, middle);
+  std::vector<int> places = {0};
+  bool has_neighbours = records.size() == 1;
+  for (std::size_t i = 1; i < records.size(); ++i) {
+    const Period &before = records[i - 1], &record = records[i];
+    if (record.file < before.file || middle(record) == middle(before))
+      keys.refuse(
+          "files",
+          fmt::format("start moves the files' own times, and {} is not before {}; list each time once "
+                      "and in order, or give each sector or period a [[release]] of its own",
+                      text(record.file < before.file ? record : before),
+                      text(record.file < before.file ? before : record)));
+    const int count = periods_between(middle(record) - middle(before), months, length).value_or(0);
+    has_neighbours |= count == 1;
+    if (count == 0 || count > 1e9 - places.back() || (i + 1 == records.size() && !has_neighbours))
+      keys.refuse("every",
+                  fmt::format("it contradicts the files' own times, such as {} and {}; give their interval, "
+                              "add any file that is missing, or if those times are wrong, remove them",
+                              text(before), text(record)));
+    places.push_back(places.back() + count);
+  }
+  return places;
+}
+
+// By the keys `start` and `every`, which move any dates that the records have.
+void count_off(std::vector<Period>& records, std::span<const Dates> files, Per per, Calendar calendar,
+               const Section& keys) {
   keys.value("start", "2020-01-01");
   const std::optional<double> start =
       seconds_since_1970(date_in(keys, "start").value_or(field::Date()), calendar);
@@ -44,7 +97,33 @@ void count_off(std::vector<Period>& records, Calendar calendar, const Section& k
   const auto edge = [&](int n) {
     return months > 0 ? start_of(*start, 1, n * months, calendar) : *start + n * length;
   };
-  for (int n = 0; Period & record : records) record.time = {edge(n), edge(n + 1)}, ++n;
+  // A series of dated files ends at one without dates, or at one that is listed again so as to repeat it.
+  int next = 0;
+  for (std::size_t first = 0, end = 0; first < records.size(); first = end) {
+    const bool has_dates = files[records[first].file].times.has_value();
+    std::set<std::string_view> paths = {files[records[first].file].path};
+    for (end = first + 1; has_dates && end < records.size(); ++end) {
+      const Dates& file = files[records[end].file];
+      if (records[end].file != records[end - 1].file && (!file.times || !paths.insert(file.path).second))
+        break;
+    }
+    const std::span series = std::span(records).subspan(first, end - first);
+    const std::vector<int> places =
+        has_dates ? places_by_dates(series, files, months, length, keys) : std::vector{0};
+    for (std::size_t i = 0; i < series.size(); ++i)
+      series[i].time = {edge(next + places[i]), edge(next + places[i] + 1)};
+    next += places.back() + 1;
+  }
+  // A lone rate may hold for any time, but an amount is that of its bounds. Those may leave out their last
+  // day.
+  if (const std::optional<Times>& times = files[0].times;
+      per == Per::record && times && !times->means.empty()) {
+    const double own = times->means[0].end - times->means[0].begin, given = edge(1) - edge(0);
+    if (own > 1.15 * given || own < given - std::max(0.15 * given, std::min(given / 2, day_s)))
+      keys.refuse("every",
+                  fmt::format("it contradicts {}, whose amounts are for {:g} hours each; give that period",
+                              files[0].path, own / 3600));
+  }
 }
 
 // Each record has only its label so far. They are in order.
@@ -86,14 +165,39 @@ void widen(std::vector<Period>& records, Calendar calendar, double slack, const 
     }
     const double nth = std::round((label - first) / least);
     if (std::isfinite(least) && std::abs(label - first - nth * least) > slack)
-      keys.refuse("dated", fmt::format("the times are uneven at {}; give them bounds, or {}",
-                                       text_of(label, calendar), how_to_date));
+      keys.refuse("dated",
+                  fmt::format("the times are uneven at {}; give them bounds", text_of(label, calendar)));
     if (std::isfinite(least)) record.time = {first + (nth - part) * least, first + (nth + 1 - part) * least};
   }
 }
 
+// Bounds may name a period's last day or hour in place of its end. An amount would then be spread too
+// thickly.
+void check_ends(std::span<const Period> records, std::span<const Dates> files, Calendar calendar,
+                const Section& keys) {
+  for (std::size_t i = 0; i < records.size(); ++i) {
+    const auto [begin, end] = records[i].time;
+    const bool is_last = i + 1 == records.size();
+    if (is_last && i > 0) return;  // it is like the others
+    if (is_last && begin != start_of(begin, 1, 0, calendar)) return;
+    const double next = is_last ? start_of(end - 1, 1, 1, calendar) : records[i + 1].time[0],
+                 gap = next - end;
+    if (!(gap > 0 && gap <= day_s && gap < end - begin)) continue;
+    const double days = (next - begin) / day_s;
+    keys.refuse("start",
+                fmt::format("the bounds of {} end at {}, just short of {}, so the period of its amount is in "
+                            "doubt; if that lasts until then, add start = {}, every = \"{}\"",
+                            files[records[i].file].path, text_of(end, calendar), text_of(next, calendar),
+                            text_of(records[0].time[0], calendar),
+                            days >= 28 && days <= 31     ? "month"
+                            : days >= 360 && days <= 366 ? "year"
+                                                         : fmt::format("{:.0f}s", next - begin)));
+  }
+}
+
 // By the files' own times.
-void date(std::vector<Period>& records, std::span<const Dates> files, Calendar ours, const Section& keys) {
+void date(std::vector<Period>& records, std::span<const Dates> files, Per per, Calendar ours,
+          const Section& keys) {
   const auto has_bounds = [](const Dates& file) { return !file.times->means.empty(); };
   double slack = 1;
   for (const Dates& file : files) {
@@ -130,6 +234,7 @@ void date(std::vector<Period>& records, std::span<const Dates> files, Calendar o
     if (std::abs(records[i].time[0] - records[i - 1].time[1]) <= slack)
       records[i - 1].time[1] = records[i].time[0];
   if (std::fmod(records.back().time[1] + 1, 60) == 0) records.back().time[1] += 1;
+  if (per == Per::record && has_bounds(files[0])) check_ends(records, files, theirs, keys);
   if (counted(theirs) == counted(ours)) return;
   for (Period& record : records) {
     const double length = record.time[1] - record.time[0];
@@ -144,11 +249,8 @@ void date(std::vector<Period>& records, std::span<const Dates> files, Calendar o
   }
 }
 
-}  // namespace
-
-Result<Dates> read_dates(Variable variable, const dataset::Dimension* along, const Section& keys) {
+Result<Dates> read_own_dates(Variable& variable, const dataset::Dimension* along) {
   Dates dates{variable.path(), along ? along->length : 1};
-  if (keys.has("start") || keys.has("every")) return dates;
   // The reasons hold for any variable, but the remedies are the wind's keys.
   const auto with_remedy = [&](Error error) {
     if (error.kind == Error::Kind::bad_input)
@@ -173,8 +275,45 @@ Result<Dates> read_dates(Variable variable, const dataset::Dimension* along, con
   return dates;
 }
 
-std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, Per per, Calendar calendar,
-                                   const Section& keys) {
+// Records without dates that can be read may still be numbered, as months are. They must then be in order,
+// and whole.
+Result<> check_numbers(const Variable& variable, const dataset::Dimension& along) {
+  const dataset::Array* coordinate = variable.container().find(along.name);
+  if (!coordinate || coordinate->dimensions.size() != 1 || coordinate->type == dataset::Type::other)
+    return {};
+  const Result<std::vector<double>> numbers = variable.values_of(*coordinate);
+  if (!numbers)
+    return numbers.error().kind == Error::Kind::bad_input ? Result<>() : tl::unexpected(numbers.error());
+  // Numbers such as 201912 and 20190131 are dates, which jump.
+  const bool may_jump =
+      std::ranges::all_of(*numbers, [](double each) { return each > 1e5 && each == std::floor(each); });
+  double least = INFINITY, most = 0;
+  for (std::size_t i = 1; i < numbers->size(); ++i) {
+    const double step = (*numbers)[i] - (*numbers)[i - 1];
+    least = std::min(least, step), most = std::max(most, step);
+    if (step > 0 && (may_jump || most < 1.5 * least)) continue;
+    return variable.refuse(
+        fmt::format(R"(the numbers of "{}" do not rise evenly, at {:g}; sort its records and add any )"
+                    "that is missing, or if those numbers are wrong, remove them",
+                    along.name, (*numbers)[i]));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Dates> read_dates(Variable variable, const dataset::Dimension* along, const Section& keys) {
+  Result<Dates> dates = read_own_dates(variable, along);
+  // The keys stand in for dates that a file lacks, or that cannot be read.
+  if (dates || dates.error().kind != Error::Kind::bad_input || !(keys.has("start") || keys.has("every")))
+    return dates;
+  if (along) TW_TRY(check_numbers(variable, *along));
+  return Dates{variable.path(), along ? along->length : 1};
+}
+
+std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, const Meaning& meaning,
+                                   Calendar calendar, const Section& keys) {
+  const Per per = meaning.per;
   std::vector<Period> records;
   for (std::size_t file = 0; file < files.size(); ++file)
     for (std::uint64_t record = 0; record < files[file].records; ++record)
@@ -184,13 +323,13 @@ std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, Pe
     keys.refuse("dated", R"(must be "start", "middle" or "end")");
   if (keys.has("start") || keys.has("every")) {
     if (keys.has("dated")) keys.refuse("dated", "start and every give the times; remove one or the other");
-    count_off(records, calendar, keys);
+    count_off(records, files, per, calendar, keys);
   } else if (files.size() > 1 || files[0].times) {
-    date(records, files, calendar, keys);
+    date(records, files, per, calendar, keys);
   } else if (per == Per::record) {
     keys.refuse("units",
-                fmt::format(R"({} has an amount, and no time over which it is emitted; give a rate, such as )"
-                            R"(units = "t year-1", or {})",
+                fmt::format(R"({} has an amount, and no time over which it is emitted; add that time to its )"
+                            R"(units, as in units = "t year-1", or {})",
                             files[0].path, how_to_date));
   }
 
@@ -206,6 +345,13 @@ std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, Pe
           fmt::format(
               "{} is in {}, and also in {}; narrow the pattern, or give each sector a [[release]] of its own",
               text_of(begin, calendar), files[periods.back().file].path, files[record.file].path));
+    if (const double own = record.time[1] - record.time[0]; meaning.record_s &&
+                                                            (keys.has("start") || files[0].times) &&
+                                                            std::abs(own / *meaning.record_s - 1) > 0.12)
+      keys.refuse("units",
+                  fmt::format("{} has an amount for {:g} hours, which the time in this key contradicts; give "
+                              "that time, or remove the key",
+                              files[record.file].path, own / 3600));
     while (reached < end) {
       Span unit = per == Per::second ? Span{0, 1} : record.time;
       const int months = per == Per::month ? 1 : per == Per::year ? 12 : 0;

@@ -14,7 +14,7 @@ struct Dates {
   std::optional<dataset::cf::Times> times;  // its `means` are the bounds, if it has any
 };
 
-// `along` is the dimension of its records, if it has several. With the key `start`, it reads no times.
+// `along` is the dimension of its records, if it has several. With the key `start`, it may have no times.
 Result<Dates> read_dates(dataset::cf::Variable variable, const dataset::Dimension* along,
                          const Section& keys);
 
@@ -27,7 +27,7 @@ struct Period {
 };
 
 // They cover `wanted` once and in order, or it throws a Mistake.
-std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, Meaning::Per per,
+std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, const Meaning& meaning,
                                    field::Calendar calendar, const Section& keys);
 
 }  // namespace tidewright::job::flux

@@ -4,6 +4,8 @@
 
 #include <tidewright/detail/random.hpp>
 
+#include "job/times.hpp"
+
 namespace tidewright::job::flux {
 namespace {
 
@@ -53,6 +55,30 @@ Inventory read_inventory(const Section& section, const std::filesystem::path& fo
   release.is_drawn = true;
   release.mass = inventory.masses()[0] + inventory.masses()[1];
   return inventory;
+}
+
+field::Decisions summary_of(const Inventory& inventory, const Job& job, const Release& release,
+                            const Section& section) {
+  const Map& map = inventory.map();
+  const Section keys = section.section("flux");
+  const auto subject = [&](const char* what) {
+    return fmt::format(R"({} of the flux "{}")", what, release.name);
+  };
+  return {
+      {subject("mass"),
+       fmt::format("{:.6g} kg emitted and {:.6g} kg taken up", inventory.masses()[0], inventory.masses()[1]),
+       map.reading().of_mass},
+      {subject("sign"),
+       map.meaning().kg > 0 ? "values above 0 enter the air" : "values above 0 leave the air",
+       map.reading().of_sign},
+      {subject("periods"),
+       fmt::format("{} {}{} from {} to {}", map.records(),
+                   map.meaning().per == Per::record ? "amount" : "rate", map.records() == 1 ? "" : "s",
+                   moment_text(map.periods().front().time[0], job.field),
+                   moment_text(map.periods().back().time[1], job.field)),
+       keys.has("start")   ? "the keys start and every"
+       : keys.has("dated") ? "its times and the key dated"
+                           : "its bounds, or the run if it has no times"}};
 }
 
 Emissions draw(const Inventory& inventory, const Section& section, const Job& job, Release& release) {

@@ -10,6 +10,10 @@ namespace tidewright::job::flux {
 Inventory read_inventory(const Section& section, const std::filesystem::path& folder, Job& job,
                          Release& release);
 
+// What it releases, with which sign and when, for `describe` and `submit`.
+field::Decisions summary_of(const Inventory& inventory, const Job& job, const Release& release,
+                            const Section& section);
+
 // Once the release has its count. It then gets its net mass.
 Emissions draw(const Inventory& inventory, const Section& section, const Job& job, Release& release);
 

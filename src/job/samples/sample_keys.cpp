@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "job/grids.hpp"
+#include "job/molar_mass.hpp"
 #include "job/same_units.hpp"
 #include "job/samples/sample_table.hpp"
 #include "job/table.hpp"
@@ -46,7 +47,7 @@ bool read_levels(const Section& section, Samples& samples) {
 Samples samples_in(const Section& section, const std::string& path, const Job& job) {
   Samples samples{.radius = section.positive("radius", "50e3"),
                   .depth = section.has("depth") ? section.positive("depth", "100") : default_depth,
-                  .molar_mass = section.has("molar_mass") ? section.positive("molar_mass", "44.01") : 0};
+                  .molar_mass = section.has("molar_mass") ? molar_mass_in(section) : 0};
   if (samples.radius < 10 || samples.radius > std::min(radius_max, job.field.radius))
     section.refuse("radius", "must be from 10 m to 5,000 km, in metres, such as 50e3");
   section.value("window", "\"1h\"");
