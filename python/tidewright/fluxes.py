@@ -27,7 +27,9 @@ def write_fluxes(table: dict[str, Any], folder: Path) -> None:
         if not isinstance(data := keys.get("files"), xr.Dataset | xr.DataArray):
             continue
         if isinstance(data, xr.DataArray):
-            data = data.to_dataset(name=str(keys.get("variable") or data.name or "flux")).assign_attrs(_of_its_file(data))
+            data = data.to_dataset(name=str(keys.get("variable") or data.name or "flux")).assign_attrs(
+                _of_its_file(data)
+            )
         maps = [str(name) for name in data.data_vars if not str(name).endswith(("bnds", "bounds"))]
         name = keys.get("variable", maps[0] if len(maps) == 1 else None)
         if name not in maps:

@@ -112,7 +112,8 @@ SOUND = {
     "GridFED": ({"units": "kg CO2 m-2 s-1", "long_name": "Fossil carbon"}, {"total": "9.9 Pg C"}, {}, 1),
     "ODIAC": ({"units": "gC/m2/s", "long_name": "carbon emission"}, {}, {"molar_mass": 44.01}, AS_CO2 / 1000),
     "CMIP6": (
-        RATE | {"standard_name": "surface_downward_mass_flux_of_carbon_dioxide_expressed_as_carbon", "positive": "down"},
+        RATE
+        | {"standard_name": "surface_downward_mass_flux_of_carbon_dioxide_expressed_as_carbon", "positive": "down"},
         {},
         {"molar_mass": 44.01},
         -AS_CO2,
@@ -170,7 +171,12 @@ def test_carbon_in_free_text_is_asked_about(own, of_file, choices):
 
 @pytest.mark.parametrize(
     "own",
-    [{"units": "kg N m-2 s-1"}, {"long_name": "NOx as N"}, {"long_name": "N2O-N"}, {"standard_name": "emission_expressed_as_sulfur"}],
+    [
+        {"units": "kg N m-2 s-1"},
+        {"long_name": "NOx as N"},
+        {"long_name": "N2O-N"},
+        {"standard_name": "emission_expressed_as_sulfur"},
+    ],
     ids=str,
 )
 def test_another_element_is_not_the_gas(own):
@@ -346,7 +352,11 @@ def test_a_product_of_ethanols_carbon_is_in_the_ppm_of_ethanol():
 
 
 def test_describe_and_submit_say_what_a_flux_releases(cluster):
-    job = job_of(flux_map(RATE | {"positive": "down"}, values=[1e-9] * 3, time=pd.date_range(FIRST, periods=3)), "2d", dated="start")
+    job = job_of(
+        flux_map(RATE | {"positive": "down"}, values=[1e-9] * 3, time=pd.date_range(FIRST, periods=3)),
+        "2d",
+        dated="start",
+    )
     submitted = cluster("submit", Path(job).resolve())
     cluster.wait(submitted.stdout.strip())
     for said in (tidewright("describe", job).stdout, submitted.stderr):

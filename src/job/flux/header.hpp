@@ -11,7 +11,7 @@ struct Remark {
   bool is_own = false;  // of the variable, and not of a file that may hold others too
 
   bool has(dataset::cf::Words phrases) const { return dataset::cf::has_any_of(words, phrases); }
-  bool is_one_word() const { return words.find(' ', 1) + 1 == words.size(); }
+  bool is_one_word() const { return words.find_first_of(" -", 1) + 1 == words.size(); }
   std::string quoted() const;  // for a message
 };
 
