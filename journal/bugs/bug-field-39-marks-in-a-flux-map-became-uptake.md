@@ -11,4 +11,4 @@
 
 **Fix.** An extreme is also a mark if no surface could take up as much, or if it stands far apart from all other values. See [what a flux map means](../what-a-flux-map-means.md).
 
-**Cost.** None that could be measured.
+**Cost.** None that shows. For 78 million values on a busy machine, four turns took 0.35 to 0.49 s of processor time, and 0.38 to 0.53 s before.

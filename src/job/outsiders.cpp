@@ -69,7 +69,8 @@ void note_outsider(Job& job, const Seed& seed, std::optional<std::uint32_t> memb
 Handover Handover::of(const Job& job) {
   const field::Description& field = job.field;
   Handover handover{.mesh = field.mesh ? field.mesh->hash : 0, .outsiders = job.seeding.outsiders};
-  for (int a = 0; a < 2 && !field.mesh; ++a) handover.extent[a] = extent_of(field, a);
+  for (int a = 0; a < 2 && !field.mesh && !field.axes[a].points.empty(); ++a)
+    handover.extent[a] = extent_of(field, a);
   // Where each point has its own height, the axis is only one column's at one time.
   if (const std::vector<double>& levels = field.axes[2].points; !field.vertical.heights && levels.size() > 1)
     handover.extent[2] = {levels.front(), levels.back()};
