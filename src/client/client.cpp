@@ -343,7 +343,7 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
       page->copies.insert(page->copies.begin(), known->copies.begin(), known->copies.end());
       page->nodes.merge(known->nodes);
       page->checking.merge(known->checking);
-      page->has_losses |= known->has_losses;
+      page->may_have_more |= known->may_have_more;
     }
     known = std::move(page);
   }
@@ -354,8 +354,6 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   TW_TRY(addresses);
   control::Locations heard = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard, seeds);
   control::Locations all = std::move(known).value_or(control::Locations{});
-  // Only a whole catalog tells whether two silent nodes had both copies of a leg.
-  all.has_losses |= heard.nodes.size() + 1 < addresses->size();
   add_hearsay(all, std::move(heard));
   return all;
 }
@@ -392,7 +390,14 @@ std::optional<JobStatus> Client::recorded_status(JobId id) {
   if (!disks || !disks->is_settled) return std::nullopt;
   const auto record =
       stored::decode<control::JobRecord>(value_in_registry(*connection_, control::keys::record(id)));
-  return record ? std::optional(record->status) : std::nullopt;
+  if (!record) return std::nullopt;
+  JobStatus status = record->status;
+  if (!control::is_stopped(status.state)) return status;
+  status.mark = record->mark();
+  if (const auto later =
+          stored::decode<control::HighWaterMark>(value_in_registry(*connection_, control::keys::mark(id))))
+    status.mark->raise(*later);
+  return status;
 }
 
 // Without etcd. Any node may know that the job is done, but no number of them can rule that out: two that

@@ -26,6 +26,7 @@ constexpr std::uint32_t arriving_patience = 16;     // times longer, for a holde
 constexpr std::uint32_t answer_ticks_max = 400;
 constexpr std::uint32_t relocate_ticks = 5;
 constexpr std::uint32_t no_progress_ticks_max = 1200;
+constexpr auto locations_stale_after = 10s;  // copies move, also while a slow sink keeps the ticks still
 
 bool covers(const auto& legs, std::uint32_t leg) { return legs.first_leg <= leg && leg < legs.end_leg; }
 
@@ -57,6 +58,7 @@ Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, con
                job::TrajectoryRange range, Extent extent, const store::Outcomes* confirmed,
                std::uint32_t first_leg)
     : StoreChannel(clock, network),
+      clock_(clock),
       id_(id),
       job_(job),
       range_(range),
@@ -101,15 +103,21 @@ std::optional<Reader::Shards> Reader::wanted() const {
 
 void Reader::locate(Shards shards, const control::Locations& locations) {
   located_ = shards;
+  located_at_ = clock_.now();
   ticks_since_located_ = 0;
   lost_ = false;
   copies_ = locations.copies;
   std::erase_if(copies_, [&](const Copy& copy) { return !locations.nodes.contains(copy.node); });
   std::ranges::stable_sort(copies_, {}, &Copy::shard);
-  for (const auto& [node, member] : locations.nodes)
-    holders_.try_emplace(node, Holder{.address = member.address,
-                                      .peer = network_.peer(member.address),
-                                      .queries_max = queries_at_once(member)});
+  for (const auto& [node, member] : locations.nodes) {
+    Holder& holder = holders_[node];
+    if (holder.address == member.address) continue;
+    // A forgotten node's number passes to a newcomer, which owes no answer to the calls that went before.
+    holder = {.address = member.address,
+              .peer = network_.peer(member.address),
+              .queries_max = queries_at_once(member)};
+    std::erase_if(calls_, [number = node](const auto& call) { return call.second.node == number; });
+  }
 
   for (Batch& batch : batches_)
     for (Leg& leg : batch.legs) leg.denied_by.clear();
@@ -269,8 +277,10 @@ void Reader::advance_all() {
 // No holder gives that leg. A prefix ends there, and a whole read looks for it afresh.
 void Reader::do_without(Batch& batch, std::uint32_t leg) {
   const auto has_it = [&](const Copy& copy) { return covers(copy, leg); };
-  if (extent_ == Extent::whole || (insists_ && std::ranges::any_of(copies_of(batch.shard), has_it)))
-    return void(lost_ = true);
+  const bool is_listed = std::ranges::any_of(copies_of(batch.shard), has_it);
+  const bool may_have_moved = clock_.now() - located_at_ > locations_stale_after;
+  if (extent_ == Extent::whole || (is_listed && (insists_ || may_have_moved))) return void(lost_ = true);
+  if (is_listed) first_leg_given_up_ = std::min(first_leg_given_up_, leg);
   batch.outcome.reset();
   batch.proven = 0;
   batch.legs.resize(leg);

@@ -54,6 +54,8 @@ class Reader : private StoreChannel {
   // Whether a prefix may end only at a leg that no copy is said to have. It may anywhere, at first.
   void set_insistent(bool insists);
   bool has_lost_a_leg() const { return lost_; }
+  // The earliest at which a prefix was ended, though a copy was said to have it.
+  std::uint32_t first_leg_given_up() const { return first_leg_given_up_; }
   // From now on its extent is `surviving`.
   void settle_for_what_survives();
   // When ready: the next trajectories, valid until the next call. After an error it is of no more use.
@@ -144,6 +146,7 @@ class Reader : private StoreChannel {
   std::uint32_t patiently(std::uint32_t ticks) const { return ticks + 2 * answer_ticks_; }
   void tick();
 
+  platform::Clock& clock_;
   const JobId id_;
   const job::Job& job_;
   job::TrajectoryRange range_;  // or the places of the pieces, or of an inquiry's trajectories
@@ -161,6 +164,7 @@ class Reader : private StoreChannel {
   std::uint64_t sifted_trajectories_ = 0;
 
   Shards located_;
+  platform::Instant located_at_;
   std::vector<Copy> copies_;
   std::map<NodeId, Holder> holders_;
   std::deque<Batch> batches_;
@@ -172,6 +176,7 @@ class Reader : private StoreChannel {
   std::unique_ptr<platform::Alarm> alarm_;
   std::uint32_t answer_ticks_ = 0;  // the longest that an answer has lately taken
   std::uint32_t ticks_ = 0, ticks_since_located_ = 0, ticks_since_progress_ = 0;
+  std::uint32_t first_leg_given_up_ = UINT32_MAX;
   bool insists_ = false;
   bool lost_ = false;  // some leg is not where it was said to be
 };

@@ -11,6 +11,7 @@ namespace tidewright::client {
 namespace {
 
 using namespace std::chrono_literals;
+using control::HighWaterMark;
 
 constexpr platform::Duration holders_awaited_for = 1min, located_again_after = 250ms;
 
@@ -20,22 +21,51 @@ void run_until(Connection& connection, const std::function<bool()>& done) {
   }
 }
 
+std::vector<HighWaterMark::Held> legs_held(std::vector<control::Locations::Copy> copies,
+                                           HighWaterMark::Shards shards) {
+  std::ranges::sort(copies, {}, &control::Locations::Copy::first_leg);
+  std::vector<HighWaterMark::Held> held(shards.end - shards.first);
+  std::vector<std::uint32_t> reached(held.size());
+  for (const control::Locations::Copy& copy : copies) {
+    const std::uint32_t nth = copy.shard - shards.first;
+    if (nth >= held.size() || copy.end_leg <= reached[nth]) continue;
+    if (copy.first_leg <= held[nth].prefix) held[nth].prefix = copy.end_leg;
+    held[nth].legs += copy.end_leg - std::max(copy.first_leg, reached[nth]);
+    reached[nth] = copy.end_leg;
+  }
+  return held;
+}
+
 }  // namespace
 
 Result<Results> Results::open(Client& client, JobId id) {
   Result<Client::Snapshot> snapshot = client.snapshot(id);
   TW_TRY(snapshot);
+  if (control::JobStatus& status = snapshot->status; !status.digest && !status.former_ids.empty()) {
+    if (status.id != id) {
+      return unavailable(fmt::format(
+          "job {} was done, but is only partly restored, as job {}: wait for `restore`, or run it again",
+          control::job_id_text(id), control::job_id_text(status.id)));
+    }
+    status.mark = HighWaterMark{.legs = snapshot->job.legs()};
+  }
   return Results(client, std::move(*snapshot));
 }
 
 // What a reader gets of a job that was stopped passes for all of it, so nodes that may have more are awaited.
 Result<control::Locations> Results::locate(std::uint32_t first_shard, std::uint32_t end_shard) const {
   Connection& connection = client_->connection();
+  const std::optional<HighWaterMark>& mark = status_.mark;
+  HighWaterMark::Shards shards{first_shard, end_shard};
+  if (mark) shards = mark->comparable(job_->shards(), shards);
   for (const platform::Instant began = connection.clock().now();;) {
-    Result<control::Locations> found = client_->locate(status_.id, first_shard, end_shard);
-    if (!found || !is_stopped()) return found;
-    if (found->checking.empty()) {
-      *has_met_losses_ |= found->has_losses;
+    Result<control::Locations> found = client_->locate(status_.id, shards.first, shards.end);
+    if (!found || !mark) return found;
+    if (!found->may_have_more &&
+        mark->legs_missing(job_->shards(), shards.first, legs_held(found->copies, shards)) == 0)
+      return found;
+    if (!is_stopped() || found->checking.empty()) {
+      *has_met_losses_ = true;
       return found;
     }
     if (connection.clock().now() - began > holders_awaited_for) {
@@ -54,15 +84,10 @@ Result<Step> Results::keep_to_stored_legs(std::uint32_t first_member, std::uint3
   for (const auto& [first, end] :
        {std::pair(first_member * each, end_member * each),
         std::pair(job_->sum_shard(first_member, 0), job_->sum_shard(end_member, 0))}) {
-    Result<control::Locations> found = locate(first, end);
+    const Result<control::Locations> found = locate(first, end);
     TW_TRY(found);
-    std::ranges::sort(found->copies, {}, &control::Locations::Copy::first_leg);
-    std::vector<std::uint32_t> ends(end - first);
-    for (const control::Locations::Copy& copy : found->copies) {
-      if (copy.shard - first < ends.size() && copy.first_leg <= ends[copy.shard - first])
-        ends[copy.shard - first] = std::max(ends[copy.shard - first], copy.end_leg);
-    }
-    legs = std::min(legs, std::ranges::min(ends));
+    for (const HighWaterMark::Held& held : legs_held(found->copies, {first, end}))
+      legs = std::min(legs, held.prefix);
   }
   stored_legs_ = legs;
   return legs == 0 ? 0 : job_->leg_end(legs - 1);
@@ -280,6 +305,7 @@ Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take, b
       reader.locate(shards, *locations);
     }
   }
+  *has_met_losses_ |= status_.mark && reader.first_leg_given_up() < status_.mark->legs;
   return {};
 }
 

@@ -14,6 +14,7 @@ class Reader;
 // The client must outlive it, and any source made from it.
 class Results {
  public:
+  // A former id of a restored job was done, so it opens only if the job is complete.
   static Result<Results> open(Client& client, JobId id);
 
   const job::Job& job() const { return *job_; }
@@ -51,7 +52,7 @@ class Results {
                const std::function<Result<>(const Answers&)>& take) const;
   // Whether any answer so far was of less than whole trajectories.
   bool has_met_prefixes() const { return *has_met_prefixes_; }
-  // Whether a job that was stopped had stored legs which were out of reach when they were sought.
+  // Whether a job that is not complete had stored legs which were out of reach when they were sought.
   bool has_met_losses() const { return *has_met_losses_; }
   bool can_only_read() const { return client_->connection().cluster().credentials.read_only; }
   // Of a complete job. Each track has its last record and its ending, and may lack the rest.
@@ -81,7 +82,7 @@ class Results {
     sums::Cell first = ~sums::Cell{0};
     sums::Entries entries;
   };
-  bool is_stopped() const { return control::has_ended(status_.state) && !complete(); }
+  bool is_stopped() const { return control::is_stopped(status_.state); }
   Result<control::Locations> locate(std::uint32_t first_shard, std::uint32_t end_shard) const;
   Result<> fetch_ends() const;
   Result<> fetch_proofs_of_sums(std::uint32_t member) const;

@@ -43,12 +43,6 @@ struct JobKey {
 
 using DiskSet = std::vector<DiskId>;
 
-// What a job may have that is out of sight as it stops. See coordinator/uncounted.hpp.
-struct Uncounted {
-  DiskSet disks;
-  std::uint32_t legs_confirmed = 0;  // `stored_until` has never been further
-};
-
 struct JobRecord {
   // Its state is `queued` until the job ends. A deleted job's record stays, for nodes that were away.
   JobStatus status;
@@ -63,11 +57,13 @@ struct JobRecord {
   bool restored = false;               // from the deeds, so the registry may have been without it for a while
   DiskSet uncounted;                   // of a cancelled or failed job: see coordinator/uncounted.hpp
   std::optional<JobKey> key;           // it goes when the job is deleted
-  std::uint32_t legs_confirmed = 0;    // goes with `uncounted`
+  std::uint32_t legs_confirmed = 0;    // 0.15.0 and 0.16.0 kept `mark().legs` here, or all legs if unknown
   std::optional<JobStatus> backed_up;  // while it is open: see ask::Submit
   std::uint64_t affirmed = 0;          // as in store::Stamp
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
+  // As it was when the job was stopped. The one under keys::mark() may be higher.
+  HighWaterMark mark() const;
   void fields(auto& visit) {
     visit(1, status);
     visit(2, uploading);
@@ -126,11 +122,14 @@ inline const std::string services = "roster/services";  // by address, of nodes 
 inline const std::string disks = "roster/list";         // a DiskRecord
 inline const std::string joins = "join/";               // a Member for each process that waits to be let in
 inline const std::string jobs = "jobs/";                // a JobRecord each
-inline const std::string ferry = "ferry/";              // see SeedFerry
+inline const std::string marks = "marks/";              // a HighWaterMark each: see MarkBook
+inline const std::string marks_guard = "marks/guard";
+inline const std::string ferry = "ferry/";  // see SeedFerry
 inline const std::string seeds_wanted = "ferry/wanted", seeds_sent = "ferry/sent";
 
 inline std::string join(const std::string& address) { return joins + address + "/"; }
 inline std::string record(JobId id) { return jobs + job_id_text(id); }
+inline std::string mark(JobId id) { return marks + job_id_text(id); }
 inline std::string data(JobId id) { return "data/" + job_id_text(id) + "/"; }
 inline std::string definition(JobId id) { return data(id) + "job/"; }
 // Numbers are of one width, so that pieces sort in order and no key is a prefix of another.

@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "control/high_water_mark.hpp"
 #include "job/activity.hpp"
 #include "job/crash.hpp"
 #include "job/digest.hpp"
@@ -19,6 +20,7 @@ enum class JobState : std::uint8_t { queued, running, paused, done, repairing, f
 std::string_view name_of(JobState state);
 // Whether there is nothing more to wait for.
 inline bool has_ended(JobState state) { return state == JobState::done || state >= JobState::failed; }
+inline bool is_stopped(JobState state) { return state == JobState::failed || state == JobState::cancelled; }
 
 // A reason goes into every pulse, into etcd and to every node. Its URLs lose their parameters, and a long one
 // its middle.
@@ -33,7 +35,7 @@ std::optional<JobId> parse_job_id(std::string_view text);
 
 // Chunks that should have more copies on living nodes than they have. Those on their way are left out.
 struct Shortage {
-  std::uint64_t missing = 0;           // of a job that has ended, with no copy
+  std::uint64_t missing = 0;           // of a job that is not running, with no copy
   std::uint64_t under_replicated = 0;  // with fewer than the job asks for
   bool is_beyond_repair = false;       // some have long been missing, and cannot be traced again just now
   // The fewest copies of any of its seeds, if they may be needed and are not safe.
@@ -80,6 +82,7 @@ struct JobStatus {
   // A restored job gets a new id, so that no note of a deletion and no old chunk can be taken for its own.
   // These are the ids of the back-ups that it came through, oldest first.
   std::vector<JobId> former_ids;
+  std::optional<HighWaterMark> mark;  // unless it has been done. A running job's is not sent to the nodes
 
   // Tells the run that was confirmed from any other.
   std::uint64_t results() const { return digest.value_or(job::Digest()).low ^ sums.value_or(0); }
@@ -88,10 +91,13 @@ struct JobStatus {
   bool is_copy_of(const JobStatus& other) const {
     return digest && digest == other.digest && sums == other.sums && first_id() == other.first_id();
   }
-  double share_stepped_or_done() const { return share_stepped.value_or(share_done); }
+  double share_stepped_or_done() const {
+    return digest || has_ended(state) ? share_done : share_stepped.value_or(std::min(share_done, 0.99));
+  }
   // In a message, roughly.
   std::size_t bytes() const {
-    return 256 + name.size() + reason.size() + printed.size() + former_ids.size() * sizeof(JobId);
+    return 256 + name.size() + reason.size() + printed.size() + former_ids.size() * sizeof(JobId) +
+           (mark ? mark->bands.size() * sizeof(std::uint64_t) : 0);
   }
   void fields(auto& visit) {
     visit(1, id);
@@ -119,6 +125,7 @@ struct JobStatus {
     visit(121, priority);
     visit(122, sums);
     visit(130, former_ids);
+    visit(150, mark);
   }
 };
 
@@ -183,14 +190,14 @@ struct Locations {
   // The nodes that have the job's deed, and those that have yet to tell all that they hold. A coordinator
   // names them with the seeds; and the latter too if they may have chunks of a job that has been stopped.
   std::map<NodeId, membership::Member> deeds, checking;
-  bool may_be_done = false;  // in a node's own answer: its deed has the job's end
-  bool has_losses = false;   // the job was cancelled or has failed, and no living node has some of its legs
-  bool is_hearsay = false;   // a client has gathered it from the nodes that answered
+  bool may_be_done = false;    // in a node's own answer: its deed has the job's end
+  bool may_have_more = false;  // than its mark says, on disks that are out of sight
+  bool is_hearsay = false;     // a client has gathered it from the nodes that answered
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.
   void cut_to_page(std::size_t copies_max = 200'000);
   void serialize(auto& archive) {
-    archive(copies, nodes, spread, more_from, deeds, checking, may_be_done, has_losses);
+    archive(copies, nodes, spread, more_from, deeds, checking, may_be_done, may_have_more);
   }
 };
 

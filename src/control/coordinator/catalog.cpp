@@ -225,7 +225,11 @@ bool Catalog::refresh(const membership::View& view, store::Spread spread) {
     count(cover, +1);
     shard.cover = cover;
     shard.stale = false;
+    const std::uint32_t stored = std::min(cover.first_missing, cover.first_single);
+    if (!done_ && stored > shard.most_stored)
+      mark_.add(shards_.size(), index, stored - std::exchange(shard.most_stored, stored));
   }
+  if (was_stale && !done_) mark_.legs = std::max(mark_.legs, totals_.shards_by_legs_stored.begin()->first);
   return was_stale;
 }
 

@@ -74,6 +74,7 @@ class Catalog {
   // Whether every leg would have its copies, if they had to lie so far apart. It walks all the shards.
   bool is_spread(const membership::View& view, store::Spread spread) const;
   const Totals& totals() const { return totals_; }
+  const HighWaterMark& mark() const { return mark_; }  // of all that refresh() has seen before it was done
   job::Digest digest_before(std::uint32_t end_shard) const;  // it walks only the other shards
   // Together they make up the whole run.
   std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view,
@@ -120,6 +121,7 @@ class Catalog {
   struct Shard {
     std::vector<Copy> copies;
     Cover cover;
+    std::uint32_t most_stored = 0;  // its longest prefix with two copies
     bool stale = false;
   };
   // Of a shard's copies that count, as a walk over its legs meets them. Damage may leave thousands.
@@ -144,6 +146,7 @@ class Catalog {
   std::set<std::uint32_t> uneven_;  // shards that may have leftovers
   Shortfall shortfall_;
   Totals totals_;
+  HighWaterMark mark_;
   std::uint32_t shards_with_single_ = 0, shards_with_thin_ = 0;
   std::uint64_t holder_changes_ = 0;
   bool done_ = false;

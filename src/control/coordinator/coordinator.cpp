@@ -14,6 +14,12 @@ constexpr Duration forming_max = 3s, informed_within = 10s;
 constexpr Duration filing_awaited_for = 1s;
 constexpr Duration spares_after = 3s;  // of the last repair
 
+// Nodes are told a stopped job's latest mark, since they answer its readers when there is no coordinator.
+JobStatus with_mark(JobStatus status, const Supervisors& supervisors) {
+  if (is_stopped(status.state)) status.mark = supervisors.at(status.id).mark();
+  return status;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self,
@@ -33,6 +39,8 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       book_(
           platform, tenure_, watch, [this](const JobRecord& record) { on_record(record); },
           [this] { pulse_soon(); }),
+      marks_(
+          platform.log, tenure_, watch, [this](JobId id) { on_mark(id); }, [this] { pulse_soon(); }),
       pulsed_at_(platform.clock.now()),
       pulse_alarm_(platform.clock.alarm([this] { pulse(); })) {
   pulse_alarm_->set(0s);
@@ -49,6 +57,7 @@ void Coordinator::on_join(Roster::Joined joined) {
                   supervisors_, outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
+    marks_.load();
     disks_->tick();
   }
   nodes_->extend(roster_.addresses());
@@ -72,14 +81,21 @@ void Coordinator::on_record(const JobRecord& record) {
     const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
     supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock,
                              platform_.log);
-    if (informed_) supervisors_.at(id).note_first_coordinator();
+    marks_.inform(supervisors_.at(id));
     if (const auto held = unclaimed_.extract(id)) {
       for (const auto& [key, holdings] : held.mapped()) on_holdings(key.first, {id, key.second}, holdings);
     }
   }
-  if (!record.is_open()) announce(record.status);
+  if (!record.is_open()) announce(with_mark(record.status, supervisors_));
   pulse_soon();
   desk_->poll();
+}
+
+void Coordinator::on_mark(JobId id) {
+  if (!supervisors_.contains(id)) return;
+  marks_.inform(supervisors_.at(id));
+  if (const JobStatus& status = book_.find(id)->status; is_stopped(status.state))
+    nodes_->editor().post(with_mark(status, supervisors_));
 }
 
 void Coordinator::on_bundle(Bundle bundle) {
@@ -204,6 +220,7 @@ void Coordinator::pulse() {
   tenure_.call_roll();
   roster_.tick();
   if (nodes_) book_.tick();
+  if (nodes_) marks_.load();
   if (nodes_) disks_->tick();
   hurrying_ = false;
   if (!is_loaded()) return;
@@ -215,6 +232,7 @@ void Coordinator::pulse() {
   sites_.survey(nodes_->census());
   if (disks_->knows_jobs()) deeds_->restore();
   take_stock();
+  marks_.write(supervisors_, book_);
   OrdersByNode orders = disks_->knows_jobs() ? reconcile() : OrdersByNode();
 
   Beat beat{.coordinator = self_.incarnation,
@@ -315,13 +333,10 @@ void Coordinator::take_stock() {
   for (auto& [id, supervisor] : supervisors_) {
     if (supervisor.take_stock(census)) pulse_soon();
     if (book_.is_busy(id)) continue;
-    auto ending = supervisor.ending(census);
-    if (!ending) ending = supervisor.unrecorded_share();
+    const auto ending = supervisor.ending(census);
     if (!ending) continue;
     if (ending->state == JobState::failed) {
       book_.stop(*ending, uncounted_disks(supervisor, roster_, census), [](Result<>) {});
-    } else if (ending->state != JobState::done) {
-      book_.end(*ending, [](Result<>) {});
     } else if (deeds_->spread_ending(supervisor, *ending)) {
       book_.end(
           *ending, [](Result<>) {}, supervisor.catalog().outcomes());

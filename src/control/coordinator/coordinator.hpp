@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/coordinator/desk.hpp"
+#include "control/coordinator/mark_book.hpp"
 #include "control/reign.hpp"
 
 namespace tidewright::control {
@@ -24,6 +25,7 @@ class Coordinator final : private Nodes::Listener {
  private:
   void on_join(Roster::Joined joined);
   void on_record(const JobRecord& record);
+  void on_mark(JobId id);
   void on_crash(const job::Crash& crash);
   void on_report(const Report& report, NodeId relay);
   void on_holdings(NodeId node, InventoryDelta::Key key, const std::vector<store::Holding>& holdings);
@@ -38,7 +40,7 @@ class Coordinator final : private Nodes::Listener {
   void take_stock();
   void provide_for(Supervisor& job);
   OrdersByNode reconcile();
-  bool is_loaded() const { return nodes_ && book_.loaded() && disks_->loaded(); }
+  bool is_loaded() const { return nodes_ && book_.loaded() && marks_.loaded() && disks_->loaded(); }
   bool is_all_noted() const;
   void announce(const JobStatus& status);
   bool is_slow() const;
@@ -55,6 +57,7 @@ class Coordinator final : private Nodes::Listener {
   Tenure tenure_;
   Roster roster_;
   JobBook book_;
+  MarkBook marks_;
   Sites sites_;
   SeedFiles seeds_{sites_};
   std::optional<Nodes> nodes_;  // these four, once the roster is known

@@ -105,7 +105,7 @@ Safety Departures::notes(Counted counted) const {
 std::string Departures::why_it_may_hide(NodeId node, const Supervisor& job) const {
   const Census census = nodes_.census();
   const bool is_uncounted = has_uncounted_disk(node, job, roster_, census);
-  const bool lacks_chunks = job.legs_missing() > 0 || is_uncounted || may_have_gone_back(node, job, roster_);
+  const bool lacks_chunks = job.legs_missing() > 0 || is_uncounted;
   const bool lacks_seeds =
       job.may_need_seeds() && seeds_.shortfall(job.id(), job.outline(), census.now) == 0U;
   const auto because = [&](bool of_chunks, std::string_view sign, std::string_view remedy) {

@@ -25,7 +25,8 @@ class Departures {
   Safety notes(Counted counted) const;
   Duration unchanged_for() const { return nodes_.census().now - changed_at_; }
 
-  Uncounted uncounted(const Supervisor& job) const { return uncounted_disks(job, roster_, nodes_.census()); }
+  DiskSet uncounted(const Supervisor& job) const { return uncounted_disks(job, roster_, nodes_.census()); }
+  bool may_have_more(const Supervisor& job) const { return may_hide_legs(job, roster_, nodes_.census()); }
 
   // What is yet to be done before these nodes may stop; or nothing, if all that nodes have claimed is true.
   Result<std::string> hindrance(const ask::Drained& question) const;

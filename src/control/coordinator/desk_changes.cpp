@@ -100,10 +100,7 @@ void Desk::cancel(const Ticket& ticket, JobId id) {
                                   job_id_text(id), name_of(state));
     return reply(ticket, Error{Error::Kind::failure, text});
   }
-  JobStatus status = supervisors_.at(id).status();
-  status.share_done = std::max(status.share_done, book_.find(id)->status.share_done);
-  status.state = JobState::cancelled;
-  status.reason = "a client cancelled it";
+  const JobStatus status = supervisors_.at(id).stopped(JobState::cancelled, "a client cancelled it");
   book_.stop(status, departures_.uncounted(supervisors_.at(id)), [this, ticket, id](Result<> written) {
     written ? wait(ticket, ask::Cancel{id}) : reply(ticket, written.error());
   });

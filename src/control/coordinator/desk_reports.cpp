@@ -35,12 +35,11 @@ Locations Desk::locate_chunks(const Supervisor& job, const ask::Locate& question
   if (job.differs()) return {};
   const Census census = nodes_.census();
   Locations locations = job.catalog().locate(question.first_shard, question.end_shard, census.view);
-  const JobState state = book_.find(job.id())->status.state;
-  if (state != JobState::cancelled && state != JobState::failed) return locations;
+  if (!is_stopped(job.state())) return locations;
+  locations.may_have_more = departures_.may_have_more(job);
+  if (!locations.may_have_more && job.legs_missing() == 0) return locations;
   // During a backlog the answer is not confirmed, and the reader hears the living nodes themselves.
   const bool has_backlog = nodes_.any_backlog();
-  locations.has_losses = job.legs_missing() > 0 && !has_backlog;
-  std::size_t steady = 0;  // of those that may bring more
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
     const NodeFacts& facts = census.nodes[node];
     const bool may_return =
@@ -49,10 +48,7 @@ Locations Desk::locate_chunks(const Supervisor& job, const ask::Locate& question
          census.now - facts.steadiness.lost_at() < restart_within);
     if (census.view.alive(node) ? facts.status.ready || has_backlog : !may_return) continue;
     locations.checking[node] = census.view.members[node];
-    steady += census.is_restless(node) ? 0 : 1;
   }
-  // Legs that were stored after the record may lie on two nodes that this coordinator has never heard.
-  if (steady < 2 && job.legs_missing() == 0 && job.uncounted().disks.empty()) locations.checking.clear();
   return locations;
 }
 
@@ -143,6 +139,7 @@ ClusterStatus Desk::cluster(JobId first_job) const {
     }
     JobStatus& job = by_place.emplace(each->second.place(), status_of(each->second, census))->second;
     job.printed.clear();
+    job.mark.reset();
     bytes += job.bytes();
   }
   for (auto& [place, job] : by_place) status.jobs.push_back(std::move(job));

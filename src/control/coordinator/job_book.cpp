@@ -407,10 +407,9 @@ void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
   write_with_outcomes({with_status(*find(status.id), status), outcomes}, std::move(done));
 }
 
-void JobBook::stop(const JobStatus& status, Uncounted uncounted, Done done) {
+void JobBook::stop(const JobStatus& status, DiskSet uncounted, Done done) {
   JobRecord record = with_status(*find(status.id), status);
-  record.uncounted = std::move(uncounted.disks);
-  record.legs_confirmed = uncounted.legs_confirmed;
+  record.uncounted = std::move(uncounted);
   write(record, {}, std::move(done));
 }
 

@@ -44,7 +44,7 @@ class JobBook {
   // Each of these is `unavailable` while another write to the same job is under way.
   void submit(const ask::Submit& submission, const Census& census, Done done);
   // Cancels or fails a job.
-  void stop(const JobStatus& status, Uncounted uncounted, Done done);
+  void stop(const JobStatus& status, DiskSet uncounted, Done done);
   // With the outcomes, if it is done. Any job can be deleted, even one that the registry lacks.
   void end(const JobStatus& status, Done done, const Bytes& outcomes = {});
   // A restore has found this job to be a copy of `backed_up`. Records that one's ids, and `list_serial` as in

@@ -41,7 +41,8 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       outline_(record.outline),
       place_(record.place),
       was_restored_(record.restored),
-      uncounted_{record.uncounted, record.legs_confirmed},
+      uncounted_(record.uncounted),
+      is_mark_in_doubt_(outline_.engine != TIDEWRIGHT_VERSION),
       clock_(clock),
       log_(log),
       submitted_at_(clock.now() - age),
@@ -50,6 +51,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
       state_(recorded_.state),
       reason_(recorded_.reason) {
+  note_durable(record.mark());
   if (recorded_.state == JobState::done) note_done();
 }
 
@@ -64,15 +66,23 @@ void Supervisor::note_done() {
 
 void Supervisor::set_record(const JobRecord& record) {
   was_restored_ |= record.restored;
-  uncounted_ = {record.uncounted, record.legs_confirmed};
-  if (is_stranded()) recorded_.share_done = record.status.share_done;
+  uncounted_ = record.uncounted;
   recorded_.former_ids = record.status.former_ids;
   if (record.status.state == recorded_.state) return;
   recorded_ = record.status;
   state_ = recorded_.state;
   reason_ = recorded_.reason;
   recomputing_ = false;
+  note_durable(record.mark());
   if (recorded_.state == JobState::done) note_done();
+}
+
+void Supervisor::note_durable(const HighWaterMark& mark) {
+  durable_mark_.raise(mark);
+  mark_.raise(mark);
+  if (!keeps_mark()) mark_ = durable_mark_ = {};
+  has_mark_risen_ = mark_ != durable_mark_;
+  legs_missing_.reset();
 }
 
 void Supervisor::report(NodeId node, const job::Activity* activity, const Error* store_trouble,
@@ -155,11 +165,11 @@ bool Supervisor::owes_pulse(const Census& census) {
 bool Supervisor::take_stock(const Census& census) {
   if (catalog_.refresh(census.view, census.spread())) {
     is_spread_.reset();
-    most_legs_stored_ = std::max(most_legs_stored_, legs_stored());
+    legs_missing_.reset();
+    has_mark_risen_ |= keeps_mark() && mark_.raise(catalog_.mark());
     differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 &&
                (*recorded_.digest != digest() || (recorded_.sums && recorded_.sums != sums()));
   }
-  if (!is_open() || is_stranded()) legs_kept_ = std::max(legs_kept_, catalog_.totals().legs_traced);
   if (catalog_.shortfall()[1] > 0 || catalog_.has_thin_legs()) {
     covered_at_.reset();
     return traced_ && owes_pulse(census);
@@ -211,15 +221,7 @@ bool Supervisor::may_need_seeds() const {
 // Done is never taken back: whatever goes wrong with a repair, the nodes that hold the results may return.
 std::optional<JobStatus> Supervisor::ending(const Census& census) const {
   if (!is_open()) return std::nullopt;
-  const auto end_as = [&](JobState state, std::string reason) {
-    JobStatus ended = status();
-    ended.state = state;
-    ended.reason = std::move(reason);
-    ended.digest = state == JobState::done ? std::optional(digest()) : std::nullopt;
-    ended.sums = state == JobState::done ? sums() : std::nullopt;
-    return ended;
-  };
-  if (auto reason = reason_to_fail()) return end_as(JobState::failed, std::move(*reason));
+  if (auto reason = reason_to_fail()) return stopped(JobState::failed, std::move(*reason));
   if (!covered_at_) return std::nullopt;
 
   // A holder may have died, or been wiped, since it made its claim. So each must speak again, after
@@ -228,18 +230,32 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
     const bool involved = catalog_.has_holdings(node) || has_started(node);
     if (involved && census.view.alive(node) && census.nodes[node].as_of <= *covered_at_) return std::nullopt;
   }
-  JobStatus done = end_as(JobState::done, "");
+  JobStatus done = status();
+  done.state = JobState::done;
+  done.reason.clear();
+  done.stored_until = time_after(outline_.legs());
+  done.digest = digest();
+  done.sums = sums();
   if (backed_up_) {
     if (done.digest != backed_up_->digest || (backed_up_->sums && done.sums != backed_up_->sums))
-      return end_as(JobState::failed, "its results do not have the digest that its back-up gives");
+      return stopped(JobState::failed, "its results do not have the digest that its back-up gives");
     done = *backed_up_;
     done.id = recorded_.id;
     done.former_ids = recorded_.former_ids;
   }
   if (done.finished == done.trajectories) return done;
-  return end_as(JobState::failed,
-                fmt::format("a bug: every leg is stored, but only {} of {} trajectories ended", done.finished,
-                            done.trajectories));
+  return stopped(JobState::failed,
+                 fmt::format("a bug: every leg is stored, but only {} of {} trajectories ended",
+                             done.finished, done.trajectories));
+}
+
+JobStatus Supervisor::stopped(JobState state, std::string reason) const {
+  JobStatus ended = status();
+  ended.state = state;
+  ended.reason = std::move(reason);
+  ended.stored_until = time_after(legs_stored());
+  ended.mark = mark_;
+  return ended;
 }
 
 void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedSource& seeds,
@@ -384,9 +400,12 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   recomputing_ |= retrace_stuck_shards(census, leave);
 }
 
-double Supervisor::stored_until() const {
-  const std::uint32_t legs = legs_stored();
+double Supervisor::time_after(std::uint32_t legs) const {
   return outline_.timeline.time_at(legs == 0 ? 0 : outline_.leg_end(legs - 1));
+}
+
+double Supervisor::stored_until() const {
+  return time_after(keeps_mark() ? std::min(legs_stored(), durable_mark_.legs) : legs_stored());
 }
 
 void Supervisor::count_stored(JobStatus& status) const {
@@ -434,6 +453,7 @@ JobStatus Supervisor::status() const {
   const bool repairing = recorded_.state == JobState::done && state_ == JobState::repairing;
   if (recorded_.state == JobState::failed || recorded_.state == JobState::cancelled) {
     JobStatus status = recorded_;
+    status.mark = mark_;
     // The record has only what the nodes that were up held as the job ended.
     if (is_counted_) count_stored(status);
     const double start = outline_.timeline.start;
@@ -456,30 +476,16 @@ JobStatus Supervisor::status() const {
   return status;
 }
 
-std::uint64_t Supervisor::legs_recorded() const {
-  return static_cast<std::uint64_t>(std::llround(recorded_.share_done * static_cast<double>(legs_in_all())));
-}
-
-std::optional<JobStatus> Supervisor::unrecorded_share() const {
-  if (!is_stranded() || !is_counted_ || legs_kept_ <= legs_recorded()) return std::nullopt;
-  JobStatus status = recorded_;
-  status.share_done = static_cast<double>(legs_kept_) / static_cast<double>(legs_in_all());
-  return status;
-}
-
-// What an open job lacks is traced. One that was stopped had what its record says, and each leg before any
-// other.
+// Unless the job has been done this walks all its shards, so it is asked only on behalf of clients.
 std::uint64_t Supervisor::legs_missing() const {
-  const std::uint64_t held = catalog_.totals().legs_traced;
-  if (is_open() && !is_stranded()) return 0;
-  if (recorded_.state == JobState::done) return legs_in_all() - held;
-  const auto until = static_cast<Step>(
-      std::llround((recorded_.stored_until - outline_.timeline.start) / outline_.timeline.dt));
-  const std::uint32_t of_all = until == 0 ? 0 : outline_.leg_of(until - 1) + 1;
-  std::uint64_t reached = std::uint64_t{of_all} * outline_.shards();
-  for (const auto& [legs, reach] : catalog_.totals().by_reached)
-    reached += (std::max(legs, of_all) - of_all) * reach.shards;
-  return std::max({legs_recorded(), reached, legs_kept_, held}) - held;
+  if (recorded_.state == JobState::done) return legs_in_all() - catalog_.totals().legs_traced;
+  if (!legs_missing_) {
+    std::vector<HighWaterMark::Held> held(outline_.shards());
+    for (std::uint32_t shard = 0; shard < held.size(); ++shard)
+      held[shard] = {catalog_.cover(shard).first_missing, catalog_.cover(shard).legs_traced};
+    legs_missing_ = mark_.legs_missing(outline_.shards(), 0, held);
+  }
+  return *legs_missing_;
 }
 
 bool Supervisor::lacks_third_place(const Census& census) const {
@@ -494,7 +500,9 @@ JobStatus Supervisor::status(const Census& census) const {
   JobStatus told = status();
   const Catalog::Totals& totals = catalog_.totals();
   Shortage shortage{.is_beyond_repair = is_beyond_repair_};
-  shortage.missing = legs_missing();
+  if (keeps_mark()) told.mark = mark_;
+  // What a running job lacks is being traced.
+  if (state_ != JobState::running) shortage.missing = legs_missing();
   shortage.lacks_third_place = lacks_third_place(census);
   if (shortage.lacks_third_place) told.reason = in_two_places;
   // A running job's latest chunks always have copies on their way.

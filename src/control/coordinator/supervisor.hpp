@@ -51,21 +51,25 @@ class Supervisor {
   bool take_stock(const Census& census);
   // The final status to be recorded, if the job has ended.
   std::optional<JobStatus> ending(const Census& census) const;
-  // The status to be recorded, if a job that another version began has stored more than its record says.
-  std::optional<JobStatus> unrecorded_share() const;
+  // The final status to be recorded, if it is cancelled or fails now.
+  JobStatus stopped(JobState state, std::string reason) const;
+
+  // Empty once the job has been done.
+  const HighWaterMark& mark() const { return mark_; }
+  // The registry has this mark. `stored_until` is never shown beyond the highest that it has.
+  void note_durable(const HighWaterMark& mark);
+  bool has_mark_risen() const { return has_mark_risen_; }  // above that
+  // The registry may once have had a higher one, or none was kept.
+  void doubt_mark() { is_mark_in_doubt_ = true; }
+  bool is_mark_in_doubt() const { return is_mark_in_doubt_ || was_restored_; }
 
   bool is_open() const { return recorded_.state == JobState::queued; }
   bool is_covered() const { return covered_at_.has_value(); }  // everything has its copies
   // For a done job: whether every leg has a copy, and together they have its digest; or have another.
   bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
-  std::uint64_t legs_missing() const;                        // that will not be traced as a matter of course
-  const Uncounted& uncounted() const { return uncounted_; }  // as its record has it
-  // The legs that every shard has twice: now, and the most that this coordinator has seen.
-  std::uint32_t legs_stored() const { return catalog_.totals().shards_by_legs_stored.begin()->first; }
-  std::uint32_t most_legs_stored() const { return most_legs_stored_; }
-  // No other coordinator has run the job, so none has seen more.
-  void note_first_coordinator() { is_first_coordinator_ = true; }
-  bool is_first_coordinator() const { return is_first_coordinator_ && !was_restored_; }
+  // The legs that were stored, and have no living copy.
+  std::uint64_t legs_missing() const;
+  const DiskSet& uncounted() const { return uncounted_; }  // as its record has it
   bool differs() const { return differs_; }
   // The catalog should be told the outcomes with which the job was done.
   bool needs_outcomes() const;
@@ -116,10 +120,10 @@ class Supervisor {
     bool has_given_up = false;  // until the job is started afresh
   };
   void note_done();
-  // It is open, and so what it lacks would be traced, if only this version could.
-  bool is_stranded() const { return is_open() && !backed_up_ && outline_.engine != TIDEWRIGHT_VERSION; }
+  bool keeps_mark() const {
+    return recorded_.state != JobState::done && recorded_.state != JobState::deleted;
+  }
   std::uint64_t legs_in_all() const { return std::uint64_t{outline_.shards()} * outline_.legs(); }
-  std::uint64_t legs_recorded() const;
   bool lacks_third_place(const Census& census) const;
   void retire(NodeId node);
   void reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds,
@@ -142,6 +146,8 @@ class Supervisor {
   void count_stored(JobStatus& status) const;
   std::uint64_t steps_left_at_most() const;
   JobStatus progress() const;
+  std::uint32_t legs_stored() const { return catalog_.totals().shards_by_legs_stored.begin()->first; }
+  double time_after(std::uint32_t legs) const;
   double stored_until() const;
   job::Digest digest() const;
   std::optional<std::uint64_t> sums() const;
@@ -151,9 +157,10 @@ class Supervisor {
   const job::Job outline_;
   const std::uint64_t place_;
   bool was_restored_;
-  Uncounted uncounted_;
-  bool is_first_coordinator_ = false;
-  std::uint32_t most_legs_stored_ = 0;
+  DiskSet uncounted_;
+  HighWaterMark mark_, durable_mark_;
+  bool has_mark_risen_ = false, is_mark_in_doubt_;
+  mutable std::optional<std::uint64_t> legs_missing_;  // until the catalog or the mark changes
   platform::Clock& clock_;
   spdlog::logger& log_;
   platform::Instant submitted_at_;
@@ -189,7 +196,6 @@ class Supervisor {
   std::optional<Duration> hindered_since_;  // its repair, but for short breaks
   Duration hindered_at_{};
   bool is_beyond_repair_ = false;
-  std::uint64_t legs_kept_ = 0;  // the most that it has had since it was stopped, or stranded
   // What Catalog::is_spread() last said of the living spread, and at which version of the view.
   mutable std::optional<std::pair<bool, std::uint64_t>> is_spread_;
   std::string loss_;

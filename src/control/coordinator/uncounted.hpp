@@ -1,8 +1,6 @@
-// A cancelled or failed job is never traced again, and its record counts only the chunks that were in sight
-// when it stopped. So the record also names the disks that may hold more. A node is not safe to stop while
-// one of those is its own and is out of sight, unless it has been forgotten since.
-// An old copy of a folder has the same identity. So a disk is known to be back only once the job again has
-// all the legs that `stored_until` may have confirmed. If no one knows how many those were, all are assumed.
+// A job's high-water mark may be too low if an earlier version began the job, or etcd has lost the mark.
+// When such a job is stopped, its record names the disks that were out of sight, since they may hold more.
+// Until they are back or forgotten, their nodes are not safe to stop, and a read may be short.
 #pragma once
 
 #include "control/coordinator/roster.hpp"
@@ -11,10 +9,10 @@
 namespace tidewright::control {
 
 // For a job that is about to stop.
-Uncounted uncounted_disks(const Supervisor& job, const Roster& roster, const Census& census);
+DiskSet uncounted_disks(const Supervisor& job, const Roster& roster, const Census& census);
 
 bool has_uncounted_disk(NodeId node, const Supervisor& job, const Roster& roster, const Census& census);
-// Whether the node's disk is one of those, and may be an old copy.
-bool may_have_gone_back(NodeId node, const Supervisor& job, const Roster& roster);
+// Whether such disks may have both copies of a leg.
+bool may_hide_legs(const Supervisor& job, const Roster& roster, const Census& census);
 
 }  // namespace tidewright::control

@@ -69,20 +69,25 @@ TEST(Starved, AnyMachineMayBeLostWhileItsWorkMoves) {
   }
 }
 
-TEST(Starved, MachinesCarryOnIfAllTheOthersAreLost) {
+// Returns whether both stayed slow. One that was only found late, and not starved, is soon present again.
+bool expect_two_slow_machines_to_carry_on(Duration starved_from) {
   constexpr NodeId other = 0;  // the coordinator, since a successor would try both again
   Scenario scenario = on_files();
   scenario.costs.step_ns /= 2;
   scenario.extra_time = 10min;
-  bool are_alone = false;
+  bool are_alone = false, stay_slow = true;
   std::set<std::int64_t> seconds_with_visits;  // while both are slow
   EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
-    stage.world.after(1s, [stage] {
+    stage.world.after(starved_from, [stage] {
       for (const NodeId node : {starved, other})
         stage.cluster.machine(node).latest().loop.cores().set_share(0.25);
     });
     stage.cluster.on_work = [&, stage](const traversal::Work& work) {
-      if (!work.view || work.view->present(starved) || work.view->present(other)) return;
+      if (!work.view) return;
+      if (work.view->present(starved) || work.view->present(other)) {
+        stay_slow &= stage.world.now() < 5s || stage.world.now() >= 25s;
+        return;
+      }
       if (!work.visits.empty()) seconds_with_visits.insert(stage.world.now() / 1s);
       if (std::exchange(are_alone, true)) return;
       for (NodeId node = 0; node < 12; ++node)
@@ -90,8 +95,15 @@ TEST(Starved, MachinesCarryOnIfAllTheOthersAreLost) {
           stage.world.after(0s, [stage, node] { stage.cluster.machine(node).lose_power(); });
     };
   }));
-  for (std::int64_t second = 5; second < 25; ++second)
+  for (std::int64_t second = 5; stay_slow && second < 25; ++second)
     EXPECT_TRUE(seconds_with_visits.contains(second)) << second;
+  return stay_slow;
+}
+
+TEST(Starved, MachinesCarryOnIfAllTheOthersAreLost) {
+  for (Duration from = 1s; from < 1200ms; from += 20ms)
+    if (expect_two_slow_machines_to_carry_on(from)) return;
+  FAIL() << "the two never stayed slow";
 }
 
 }  // namespace

@@ -148,6 +148,98 @@ TEST(StoppedJobs, ANewCoordinatorAwaitsHoldersThatItHasNeverHeard) {
   }
 }
 
+struct Read {
+  std::size_t records = 0;
+  bool has_warned = false;
+};
+
+Read read_all(Operator& it) {
+  const client::Results results = client::Results::open(it.client, it.id).value();
+  return {count_records(results).value(), results.has_met_losses()};
+}
+
+void lose_the_coordinator_and_etcd(Operator& it) {
+  it.stage.world.registry.down = true;
+  it.stage.cluster.machine(0).kill();
+  sleep(it.client, 2s);
+}
+
+// The one node that is left cannot trace their legs again, so the outcome does not depend on timing.
+TEST(StoppedJobs, AReadSaysSoIfHoldersWereAwayAsTheJobWasCancelled) {
+  Scenario scenario = in_zones(3, 0);
+  scenario.errands[0].aim = Scenario::Errand::Aim::cancel;
+  scenario.errands[0].regret_after = 10s;
+  scenario.errands[0].read_meanwhile = false;
+  operate(scenario, [](Operator& it) {
+    ASSERT_TRUE(it.await([&] { return it.client.status(it.id).value().stored_until > 0; }));
+    for (const std::size_t node : {1, 2}) it.stage.cluster.machine(node).kill();
+    sleep(it.client, 30s);
+    const control::JobStatus status = it.client.status(it.id).value();
+    ASSERT_EQ(status.state, control::JobState::cancelled);
+    EXPECT_GT(status.shortage.value().missing, 0U);
+    const Read without = read_all(it);
+    for (const std::size_t node : {1, 2}) it.stage.cluster.start(node);
+    EXPECT_TRUE(it.await_health());
+    const Read with = read_all(it);
+    EXPECT_LT(without.records, with.records);
+    EXPECT_TRUE(without.has_warned);
+    EXPECT_FALSE(with.has_warned);
+  });
+}
+
+TEST(StoppedJobs, WithNoCoordinatorAReadSaysSoIfHoldersAnswerFromEmptyDisks) {
+  const auto script = [](Operator& it, std::size_t stored) {
+    it.destroy({1, 2});
+    for (const std::size_t node : {1, 2}) it.stage.cluster.start(node);
+    sleep(it.client, 20s);
+    lose_the_coordinator_and_etcd(it);
+    const Read read = read_all(it);
+    EXPECT_LT(read.records, stored);
+    EXPECT_TRUE(read.has_warned);
+    it.stage.world.registry.down = false;
+    it.stage.cluster.start(0);
+  };
+  with_a_cancelled_job(script, 120s);
+}
+
+TEST(StoppedJobs, WithNoCoordinatorAWholeReadGivesNoWarningThoughTwoNodesAreSilent) {
+  const auto script = [](Operator& it, std::size_t stored) {
+    it.stage.cluster.machine(1).kill();
+    sleep(it.client, 30s);
+    lose_the_coordinator_and_etcd(it);
+    const Read read = read_all(it);
+    EXPECT_EQ(read.records, stored);
+    EXPECT_FALSE(read.has_warned);
+    it.stage.world.registry.down = false;
+    for (const std::size_t node : {0, 1}) it.stage.cluster.start(node);
+  };
+  with_a_cancelled_job(script, 120s, in_zones(4, 0));
+}
+
+// With slow disks most legs are stored only after the job's record was written.
+TEST(StoppedJobs, ANewCoordinatorKnowsOfLegsThatWereStoredAfterTheJobStopped) {
+  constexpr std::size_t nodes = 5;
+  Scenario scenario = in_zones(nodes, 0);
+  scenario.conditions.disk.sync_latency = 1s;
+  std::size_t short_reads = 0;
+  for (const Indices& gone : std::vector<Indices>{{1, 2}, {1, 3}, {1, 4}, {2, 3}, {2, 4}, {3, 4}}) {
+    const auto script = [&](Operator& it, std::size_t) {
+      sleep(it.client, 20s);
+      const std::size_t stored = read_all(it).records;
+      for (const std::size_t node : gone) it.stage.cluster.machine(node).kill();
+      it.stage.cluster.machine(0).kill();
+      it.stage.cluster.start(0);
+      sleep(it.client, 40s);
+      const Read read = read_all(it);
+      EXPECT_EQ(read.has_warned, read.records < stored);
+      short_reads += read.records < stored ? 1 : 0;
+      for (const std::size_t node : gone) it.stage.cluster.start(node);
+    };
+    with_a_cancelled_job(script, 120s, scenario);
+  }
+  EXPECT_GT(short_reads, 0U);
+}
+
 TEST(StoppedJobs, AReadAwaitsNoNodeThatItCanDoWithout) {
   with_a_cancelled_job([](Operator& it, std::size_t stored) {
     it.stage.cluster.machine(2).kill();

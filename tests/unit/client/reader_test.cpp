@@ -71,6 +71,7 @@ class Reading : public testing::TestWithParam<bool> {
       }
       if (!reader.ready()) {
         reader.locate(*reader.wanted(), locations);
+        if (after_locating) std::exchange(after_locating, {})();
         continue;
       }
       const auto more = take();
@@ -116,6 +117,7 @@ class Reading : public testing::TestWithParam<bool> {
   sim::Process& client = cluster.world.add_machine("client:0").start_client();
   control::Locations locations;
   store::Outcomes confirmed;
+  std::function<void()> after_locating;  // called once
 };
 
 TEST_P(Reading, GivesAnyRangeInOrder) {
@@ -200,6 +202,24 @@ TEST_P(Reading, APausedOrDeadHolderCostsAFractionOfASecond) {
   for (int i = 0; i < 10; ++i) {
     EXPECT_EQ(read({0, 1000}, Extent::whole, 250ms), expected({0, 1000}));
     EXPECT_EQ(read({0, 1000}, Extent::prefixes, 250ms), expected({0, 1000}));
+  }
+}
+
+TEST_P(Reading, FollowsNumbersThatPassToOtherMachinesWhileItsSinkIsSlow) {
+  fill();
+  control::Locations former = locations;
+  for (auto& [node, member] : former.nodes)
+    member.address = cluster.world.add_machine("gone" + member.address).address;
+  const auto stall = [&] {
+    client.loop.pause();
+    cluster.world.run_for(1min);
+    client.loop.resume();
+    survey();
+  };
+  for (const Extent extent : {Extent::whole, Extent::prefixes, Extent::surviving}) {
+    locations = former;
+    after_locating = stall;
+    EXPECT_TRUE(read({0, 1000}, extent, 100s) == expected({0, 1000}));
   }
 }
 

@@ -365,14 +365,25 @@ TEST(VanishedFiles, ThatCameBackAfterTheirJobStoppedHoldUpADrainIfTheyGoAgain) {
   EXPECT_NE(drain(cluster, node).find("cannot read some files"), std::string::npos);
 }
 
+// Without its mark the job is not known to lack anything, so only the disks that were away hold up a drain.
 TEST(VanishedFiles, OfANodeThatWasForgottenHoldUpNoDrainOfItsAddress) {
   Cluster cluster(5);
-  const std::size_t node = stop_the_holders(cluster).begin()->first;
+  const auto holders = stop_the_holders(cluster);
+  const std::size_t node = holders.begin()->first, other = holders.rbegin()->first;
+  for (Cluster::Node& each : cluster.nodes)
+    if (each.machine->running() != nullptr) remove_files(each, ".chunks");
+  cut_power(cluster);
+  damage(cluster, keys::marks);
+  for (std::size_t each = 0; each < cluster.nodes.size(); ++each)
+    if (!holders.contains(each)) cluster.start(each);
+  cluster.world.run_for(10s);
   stop_the_job(cluster, JobState::cancelled);
   cluster.ask(ask::SetService{{cluster.nodes[node].machine->address}, membership::Service::forgotten});
   cluster.world.run_for(2s);
   restart_on(cluster, node, {});
   EXPECT_EQ(drain(cluster, node), "");
+  restart_on(cluster, other, {});
+  EXPECT_NE(drain(cluster, other).find("may lack chunks"), std::string::npos);
 }
 
 TEST(VanishedFiles, OfOneReplacedDiskHoldUpNoDrain) {
