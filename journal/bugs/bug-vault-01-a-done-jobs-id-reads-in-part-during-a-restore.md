@@ -10,5 +10,6 @@
 **Cause.** The old id led to an open record, which the client took for a job that was never done.
 
 **Fix.** Only done jobs are backed up, so `Results::open`, through which every read passes, refuses a former id until the job is complete. Under its new id, which was never done, it gives prefixes with a warning.
+If an etcd that went back has the original as unfinished, its readers too are led to the restored copy.
 
 **Cost.** None.

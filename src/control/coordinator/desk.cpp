@@ -164,6 +164,13 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
     return true;
   }
 
+  // A registry that went back may have the original as unfinished, though a restored copy shows it was done.
+  if (status != nullptr && status->exact && record->status.former_ids.empty() &&
+      (record->is_open() || is_stopped(record->status.state))) {
+    if (const auto restored = book_.restored_from(*id))
+      return try_to_answer(ticket, ask::Status{.job = *restored, .exact = true});
+  }
+
   // While a write is in doubt, etcd may be telling others that the job is done.
   const bool open = status != nullptr && record->is_open();
   // "Seldom" will not do for a reader, who would take prefixes for all that there is.

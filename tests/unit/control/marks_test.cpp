@@ -182,6 +182,15 @@ TEST(Marks, OfACancelledJobOutliveTheRegistryAndDamageToIt) {
   }
 }
 
+TEST(Marks, AReaderOfAnUnfinishedJobIsLedToABackUpThatShowsItWasDone) {
+  Cluster cluster(3);
+  cluster.submit(1, shards, 1000);
+  const JobStatus done{.id = 1, .state = JobState::done, .digest = job::Digest{7, 0}};
+  cluster.ask(ask::Submit{.job = 2, .definition = Cluster::make_job(shards, 1000), .backed_up = done});
+  EXPECT_EQ(std::get<JobStatus>(cluster.ask(ask::Status{.job = 1, .exact = true})).id, 2U);
+  EXPECT_EQ(cluster.status(1).id, 1U);
+}
+
 TEST(Marks, AJobThatHasNotEndedIsNeverWhollyStepped) {
   EXPECT_EQ((JobStatus{.state = JobState::paused, .share_done = 1}).share_stepped_or_done(), 0.99);
   EXPECT_EQ((JobStatus{.state = JobState::cancelled, .share_done = 1}).share_stepped_or_done(), 1);
