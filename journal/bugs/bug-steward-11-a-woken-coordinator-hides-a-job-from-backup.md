@@ -7,8 +7,9 @@
 
 **How it showed.** `backup` believes the list of a coordinator that has been replaced, and exits 0 without a job that was done before it began.
 
-The coordinator's machine is paused and cut off from the others, which choose a successor and finish a second job. The machine wakes, and
-`backup` is run on it. It copies the first job, says nothing of the second, and exits 0. In the control the link is mended first.
+The coordinator is paused, and its machine cut off. The others choose a successor and finish a second job. `backup` is run on that
+machine just before its node wakes. It finds the first job, says nothing of the second, and exits 0.
+In the control the link is mended first.
 
 Promises: P186 (a back-up holds every job that was done before it began), P434 (`backup` copies every done job), and `control`: a client
 "takes an answer as confirmed only if etcd has just accepted that coordinator".

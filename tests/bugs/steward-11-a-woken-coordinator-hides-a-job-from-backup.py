@@ -1,7 +1,8 @@
 """`backup` believes the list of a coordinator that has been replaced, and exits 0 without a job that was done before it began.
 
-The coordinator's machine is paused and cut off from the others, which choose a successor and finish a second job. The machine wakes, and
-`backup` is run on it. It copies the first job, says nothing of the second, and exits 0. In the control the link is mended first.
+The coordinator is paused, and its machine cut off. The others choose a successor and finish a second job. `backup` is run on that
+machine just before its node wakes. It finds the first job, says nothing of the second, and exits 0.
+In the control the link is mended first.
 
 Promises: P186 (a back-up holds every job that was done before it began), P434 (`backup` copies every done job), and `control`: a client
 "takes an answer as confirmed only if etcd has just accepted that coordinator".
@@ -13,6 +14,7 @@ its slack, by a watch that does not count pauses, while the client takes an unco
 
 import signal
 import subprocess
+import threading
 import time
 
 from ops_lib import BINARY, Cluster, brief, command_line, gyre_job, need, run, say, send, sh, until
@@ -65,7 +67,7 @@ def story(folder):
         job = cluster.finish(gyre_job(folder), seconds=40)
         if is_mended:
             sh("nft delete table ip cut")
-        send(cluster.pids(FAR), signal.SIGCONT)
+        threading.Timer(1.5, send, [cluster.pids(FAR), signal.SIGCONT]).start()
         result = cluster.call("backup", folder / "saved", binary=there)
         is_saved = any((folder / "saved").glob(f"{job}-*"))
         say("control:" if is_mended else "cut off:", brief(result), "; the new job is in the back-up:", is_saved)
@@ -75,7 +77,7 @@ def story(folder):
         return result.returncode == 0 and not is_saved
 
     need(not attempt(True), "the control failed")
-    if attempt(False):
+    if attempt(False) or attempt(False):
         return "`backup` exited 0 without a job that was done before it began"
 
 
