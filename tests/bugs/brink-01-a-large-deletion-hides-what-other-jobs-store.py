@@ -1,7 +1,7 @@
 """After a job with many shards is deleted, the coordinator is deaf for a while: a cancelled job reads short, and exits 0.
 
 Three nodes hold a done job of 200,000 small shards, and a fourth joins. A second job runs, the first is deleted, and the
-second is cancelled, with exit 0. `read` then gives a part of what is stored, with exit 0, no warning and a healthy cluster.
+second is cancelled, with exit 0. `read` then gives a part of what is stored, with exit 0 and no warning.
 Later the same `read` gives it all. There is no fault. The control is the same without the deletion.
 
 Promises: P44 (`cancel` keeps what was stored, and a read awaits the rest or says so), P48 (`steps` and `stored_bytes` are exact).
