@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_exports_keep_what_is_there.py::test_nodes_of_an_interrupted_export_leave_the_next_alone`
+- Test: `tests/system/test_exports_keep_what_is_there.py::test_nodes_of_an_interrupted_export_leave_the_next_alone`; `tests/unit/export/parallel_test.cpp`, `Parallel.APartStopsOnceItsClientHasGone`
 - Found by: an independent test of 0.16.0
 
 **How it showed.** After Ctrl-C of `export --parallel`, the next export to that name failed on the nodes' late chunks.

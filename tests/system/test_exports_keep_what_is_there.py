@@ -264,15 +264,24 @@ def test_a_refused_flux_map_writes_nothing(cluster, lab, tmp_path):
 def test_nodes_of_an_interrupted_export_leave_the_next_alone(start_cluster, lab, tmp_path):
     cluster = start_cluster(2, env=lab.env)
     job = cluster.trace(write_job(tmp_path, **LARGE))
-    lab.intercept = gate = Gate(
-        lambda request: request.command == "PUT" and request.key.endswith("x/0.0"), only_first=True
-    )
+    late, landed = [], threading.Event()
+
+    def is_the_chunk(request):
+        return request.command == "PUT" and request.key.endswith("x/0.0")
+
+    def let_the_late_chunk_land_first(request):
+        if is_the_chunk(request):
+            reply = late[0].reply
+            late[0].reply = lambda *words, **headers: landed.set() or reply(*words, **headers)
+            gate.open()
+            landed.wait(60)
+
+    lab.intercept = gate = Gate(lambda request: is_the_chunk(request) and not late.append(request))
     with running(cluster, "export", job, "-o", OUT, "--parallel", env=lab.env) as first:
         gate.await_request()
         first.send_signal(signal.SIGINT)
         first.wait()
-    # The late chunk lands just before the next export's.
-    lab.intercept = lambda request: request.key.endswith("x/0.0") and gate.open()
+    lab.intercept = let_the_late_chunk_land_first
     cluster("export", job, "-o", OUT, "--ids=9:18", env=lab.env)
     cluster("export", job, "-o", truth := tmp_path / "true.zarr", "--ids=9:18")
     until(

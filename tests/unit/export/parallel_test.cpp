@@ -140,6 +140,29 @@ TEST_F(Parallel, WhatAScribeThrowsEndsNoNode) {
   expect_same_as_serial(in_parallel());
 }
 
+TEST_F(Parallel, APartStopsOnceItsClientHasGone) {
+  std::promise<void> go_on;
+  std::promise<Result<>> read;
+  const Scribe scribe(wires.ends[1], [&](JobId) {
+    go_on.get_future().wait();
+    return Scribe::Readable{job, [&](job::TrajectoryRange wanted, const job::TrackSink& sink) {
+                              const Result<> outcome = source_with()(wanted, sink);
+                              read.set_value(outcome);
+                              return outcome;
+                            }};
+  });
+  const Layout layout(job, range, nullptr);
+  const fs::path store = folder / "content";
+  for (const Variable& variable : layout.variables) fs::create_directories(store / variable.name);
+  wires.ends[1].receiver->on_frame(
+      0, wire::encode(Part{.range = range, .bands = {0, layout.bands()}, .store = store}));
+  wires.ends[1].receiver->on_broken(0);
+  std::this_thread::sleep_for(1100ms);  // in which the client could have connected again
+  go_on.set_value();
+  EXPECT_FALSE(read.get_future().get());
+  EXPECT_TRUE(fs::is_empty(store / "x"));
+}
+
 TEST_F(Parallel, SaysWhyNoNodeCanWrite) {
   const Scribe second(wires.ends[2], broken);
   const Result<job::Digest> digest = in_parallel();
