@@ -10,6 +10,7 @@
 #include "dataset/grib/grib.hpp"
 #include "dataset/grib/likeness.hpp"
 #include "dataset/parallel.hpp"
+#include "platform/real/objects/patterns.hpp"
 #include "platform/url.hpp"
 
 namespace tidewright::dataset {
@@ -51,26 +52,44 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
   return joined;
 }
 
-// "**/" is one level of folders here, and any number of them in other programs.
-Result<> check_double_stars(platform::Objects& objects, const Request& request, const std::string& pattern) {
-  constexpr int depth_max = 6;
-  const auto refuse = [&](const std::string& missed) {
-    return bad_input(fmt::format(
-        R"("**" in "{}" is only one level of folders, and {}; write "*/" for each level in [field] files, )"
-        R"(as in "{{*,*/*}}/*.nc")",
-        shown(request, pattern), missed));
+// "**" is one level of folders here, and any number of them in other programs. So it is refused wherever the
+// two would differ. The pattern has no braces.
+std::string missed_by_double_stars(platform::Objects& objects, const Request& request,
+                                   const std::string& pattern) {
+  constexpr int depth_max = 16;
+  const auto matches_of = [&](const std::string& other) {
+    const auto found = glob(objects, request, other);
+    if (!found) objects.allow_for(found.error());  // it lies outside the pattern
+    return found ? found->paths : Paths();
   };
-  for (std::size_t at = pattern.find("**/"); at != pattern.npos; at = pattern.find("**/", at + 1)) {
-    if (at > 0 && std::string_view("/{,").find(pattern[at - 1]) == pattern.npos) continue;
-    if (platform::is_url(pattern)) return refuse("may miss files");
-    std::string levels;
-    for (int depth = 0; depth <= depth_max; ++depth, levels += "*/") {
-      if (depth == 1) continue;
-      const auto found = glob(objects, request, std::string(pattern).replace(at, 3, levels));
-      if (!found) objects.allow_for(found.error());  // it lies outside the pattern
-      if (found && !found->paths.empty()) return refuse("misses " + found->paths.front());
+  for (std::size_t at = pattern.find("**"); at != pattern.npos; at = pattern.find("**", at + 2)) {
+    if (at > 0 && pattern[at - 1] == '\\') continue;
+    if (platform::is_url(pattern)) return "may miss files";
+    const std::string after = pattern.substr(at + 2);
+    std::string levels = pattern.substr(0, at);
+    if (after.starts_with('/') && (levels.empty() || levels.ends_with('/')))
+      if (const Paths missed = matches_of(levels + after.substr(1)); !missed.empty())
+        return "misses " + missed[0];
+    for (int depth = 1; !matches_of((levels += "*/") + "*").empty(); ++depth) {
+      if (depth > depth_max) return "may miss files";
+      if (const Paths missed = matches_of(levels + "*" + after); !missed.empty())
+        return "misses " + missed[0];
     }
   }
+  return "";
+}
+
+Result<> check_double_stars(platform::Objects& objects, const Request& request, const std::string& pattern) {
+  if (pattern.find("**") == pattern.npos) return {};
+  const auto check = [&](const std::string& alternative) -> Result<Paths> {
+    const std::string missed = missed_by_double_stars(objects, request, alternative);
+    if (missed.empty()) return Paths();
+    return bad_input(
+        fmt::format(R"("**" in "{}" is only one level of folders, and {}; write "*/" for each level, as in )"
+                    R"([field] files = ["{{*,*/*}}/*.nc"])",
+                    shown(request, pattern), missed));
+  };
+  TW_TRY(platform::match_alternatives(pattern, check));
   return {};
 }
 
@@ -90,7 +109,8 @@ Result<platform::Globbed> glob(platform::Objects& objects, const Request& reques
 
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern) {
-  TW_TRY(platform::check_pattern(pattern));
+  TW_TRY(platform::check_pattern(pattern));  // before any message repeats it
+  TW_TRY(check_double_stars(objects, request, pattern));
   Result<platform::Globbed> found = glob(objects, request, pattern);
   if (!found || found->paths.empty() || found->missing.empty()) return found;
   return bad_input(fmt::format(
@@ -116,8 +136,6 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
     if (const auto more = request.more_patterns.find(member); more != request.more_patterns.end())
       patterns.insert(patterns.end(), more->second.begin(), more->second.end());
     for (const std::string& pattern : patterns) {
-      TW_TRY(platform::check_pattern(pattern));  // before any message repeats it
-      TW_TRY(check_double_stars(objects, request, pattern));
       Result<platform::Globbed> found = expand(objects, request, pattern);
       TW_TRY(found);
       if (found->paths.empty())

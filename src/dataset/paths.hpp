@@ -23,7 +23,7 @@ std::size_t files_in(const Matches& matches);
 // The paths that match one pattern, which is relative to the request's folder.
 Result<platform::Globbed> glob(platform::Objects& objects, const Request& request,
                                const std::string& pattern);
-// The same, but `bad_input` if an alternative in its braces matches nothing.
+// The same, but `bad_input` if an alternative in its braces matches nothing, or if a "**" misses files.
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern);
 
