@@ -27,7 +27,24 @@ struct Entry {
   double step = 0;                       // of the forecast, which is part of `time`
   const Statistic* statistic = nullptr;  // if it is one
   double mean_s = 0, sum_s = 0;          // as in its Label
+  // The other messages that should hold the same field, by file and ranges. Each read compares them with it.
+  std::vector<std::pair<std::uint32_t, std::vector<Range>>> twins = {};
+
+  void take_as_twin(const Entry& other) {
+    twins.emplace_back(other.file, other.ranges);
+    twins.insert(twins.end(), other.twins.begin(), other.twins.end());
+  }
 };
+
+// Another file may pack the same values less finely.
+bool are_alike(std::span<const float> values, std::span<const float> twin, bool is_in_another_file) {
+  float low = INFINITY, high = -INFINITY;
+  for (const float value : values) low = std::fmin(low, value), high = std::fmax(high, value);
+  const float slack = is_in_another_file ? (high - low) / 1000 + 1e-6f * std::abs(high) : 0;
+  return std::ranges::equal(values, twin, [&](float a, float b) {
+    return std::abs(a - b) <= slack || (std::isnan(a) && std::isnan(b));
+  });
+}
 
 // The fields of one parameter on one kind of level.
 struct Group {
@@ -75,27 +92,29 @@ void drop_statistics_beside_values(std::vector<Entry>& entries) {
 }
 
 // GFS has each sum since its last reset, and again since the forecast's start. The shorter is the more finely
-// packed. In the first hours they are one message twice. Any other sums of one period both stay, since most
-// packings give every field the same size.
+// packed. In the first hours they are twins. Any other sums of one period both stay, and are refused.
 void keep_shortest_sums(std::vector<Entry>& entries, bool is_nceps) {
   if (std::ranges::none_of(entries, [](const Entry& entry) { return entry.sum_s > 0; }) ||
       std::ranges::any_of(entries, [](const Entry& entry) { return std::isnan(entry.sum_s); }))
     return;
   const auto place = [](const Entry& e) { return std::tuple(e.file, e.member, e.time, e.step, e.level); };
   // Its offset only settles ties, so that every machine keeps the same message.
-  const auto data = [](const Entry& e) {
-    Range all;
-    for (const Range& range : e.ranges) all.offset += range.offset, all.bytes += range.bytes;
-    return all;
+  const auto offset = [](const Entry& e) {
+    std::uint64_t sum = 0;
+    for (const Range& range : e.ranges) sum += range.offset;
+    return sum;
   };
-  std::ranges::sort(entries, {},
-                    [&](const Entry& e) { return std::tuple(place(e), e.sum_s, data(e).offset); });
-  const auto repeats = std::ranges::unique(entries, [&](const Entry& kept, const Entry& other) {
-    return place(kept) == place(other) && kept.statistic == other.statistic && kept.sum_s > 0 &&
-           (kept.sum_s < other.sum_s ||
-            (is_nceps && kept.sum_s == kept.step && data(kept).bytes == data(other).bytes));
-  });
-  entries.erase(repeats.begin(), repeats.end());
+  std::ranges::sort(entries, {}, [&](const Entry& e) { return std::tuple(place(e), e.sum_s, offset(e)); });
+  for (Entry& entry : std::exchange(entries, {})) {
+    Entry* const kept = entries.empty() ? nullptr : &entries.back();
+    const bool is_repeat =
+        kept && place(*kept) == place(entry) && kept->statistic == entry.statistic && kept->sum_s > 0;
+    if (is_repeat && kept->sum_s < entry.sum_s) continue;
+    if (is_repeat && is_nceps && kept->sum_s == kept->step)
+      kept->take_as_twin(entry);
+    else
+      entries.push_back(std::move(entry));
+  }
 }
 
 // Nothing for a surface, such as the ground.
@@ -176,8 +195,13 @@ void add_heights_between(double above_m, double up_to_m, Group& group, const std
       // The files of a forecast's surface fields may repeat it.
       const auto [kept, is_new] =
           added.try_emplace({entry.member, entry.time, entry.level, entry.step}, entry);
-      if (!is_new && entry.file == kept->second.file) group.entries.push_back(entry);
-      if (entry.file < kept->second.file) kept->second = entry;
+      if (is_new) continue;
+      if (entry.file == kept->second.file)
+        group.entries.push_back(entry);
+      else if (entry.file > kept->second.file)
+        kept->second.take_as_twin(entry);
+      else
+        kept->second.take_as_twin(std::exchange(kept->second, entry));
     }
   }
   for (auto& [place, entry] : added) group.entries.push_back(std::move(entry));
@@ -253,17 +277,10 @@ class Messages final : public Container {
                        return copy_decoded(data.values, to, files_[0].path);
                      }};
       const Entry& field = data.fields[number_of(place, places)];
-      const platform::Object& file = files_[field.file];
-      return Piece{.object = file, .decode = [&](std::span<std::byte> to) -> Result<> {
-                     if (field.ranges.empty()) {
-                       has_read_presumed_ = true;
-                       return failure(file.path + " has not been scanned");
-                     }
-                     const Result<Bytes> message = read_message(means.objects, file, field.ranges);
-                     TW_TRY(message);
+      return Piece{.object = files_[field.file], .decode = [&](std::span<std::byte> to) -> Result<> {
                      const std::span values(reinterpret_cast<float*>(to.data()), to.size() / sizeof(float));
-                     if (unpack_usual(*message, values)) return {};
-                     return copy_decoded(values_by_eccodes(*message, file.path), to, file.path);
+                     TW_TRY(decode(means.objects, field.file, field.ranges, values));
+                     return check_twins(means.objects, array, field, values);
                    }};
     };
     return read_pieces(means, array, std::endian::native, locate, selections,
@@ -287,6 +304,34 @@ class Messages final : public Container {
     Bytes values;               // of a coordinate
     std::vector<Entry> fields;  // of a parameter, in the array's order
   };
+
+  Result<> decode(platform::Objects& objects, std::uint32_t file, const std::vector<Range>& ranges,
+                  std::span<float> values) const {
+    const std::string& path = files_[file].path;
+    if (ranges.empty()) {
+      has_read_presumed_ = true;
+      return failure(path + " has not been scanned");
+    }
+    const Result<Bytes> message = read_message(objects, files_[file], ranges);
+    TW_TRY(message);
+    if (unpack_usual(*message, values)) return {};
+    return copy_decoded(values_by_eccodes(*message, path), std::as_writable_bytes(values), path);
+  }
+
+  Result<> check_twins(platform::Objects& objects, const Array& array, const Entry& field,
+                       std::span<const float> values) const {
+    for (const auto& [file, ranges] : field.twins) {
+      std::vector<float> twin(values.size());
+      TW_TRY(decode(objects, file, ranges, twin));
+      if (are_alike(values, twin, file != field.file)) continue;
+      return failure(fmt::format(
+          R"({}: variable "{}": it has {} twice, with different values{}; keep one, as `grib_copy -w` can)",
+          files_[field.file].path, array.name,
+          to_string(date_at(field.time, field::Calendar::proleptic_gregorian)),
+          file == field.file ? "" : ", here and in " + files_[file].path));
+    }
+    return {};
+  }
 
   Result<> sort_in(std::uint32_t file, Field field, const Label& label, Group& group, Grids& grids) {
     group.entries.push_back({label.member.value_or(0), field.reference_time + label.step, label.level, file,
@@ -411,10 +456,13 @@ class Messages final : public Container {
                       [&](auto& e) { return std::tuple(e.member, e.time, sense * e.level, e.file); });
     // Each file of a set may repeat what has no levels, such as the surface pressure.
     if (!spans_levels(group)) {
-      const auto repeats = std::ranges::unique(group.entries, [](const Entry& a, const Entry& b) {
-        return a.member == b.member && a.time == b.time && a.file != b.file;
-      });
-      group.entries.erase(repeats.begin(), repeats.end());
+      for (Entry& entry : std::exchange(group.entries, {})) {
+        Entry* const kept = group.entries.empty() ? nullptr : &group.entries.back();
+        if (kept && kept->member == entry.member && kept->time == entry.time && kept->file != entry.file)
+          kept->take_as_twin(entry);
+        else
+          group.entries.push_back(std::move(entry));
+      }
     }
     const auto distinct = [&](double Entry::*part, double sign) {
       std::set<double> all;
