@@ -1,6 +1,7 @@
 #include "dataset/source.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "dataset/formula/flows.hpp"
 #include "dataset/parallel.hpp"
@@ -32,7 +33,13 @@ Result<> Source::fill(BrickKey key, float* values, bool is_last) {
     generate_brick(bricks_, key, values);
     return {};
   }
-  TW_TRY(paste(key, parts_of(bricks_, key), values, is_last));
+  const Result<Result<>> pasted = paste(key, parts_of(bricks_, key), values, is_last);
+  TW_TRY(pasted);
+  if (!*pasted) {
+    TW_TRY(excuse_ ? excuse_() : *pasted);
+    std::fill_n(values, bricks_.floats_max(), NAN);
+    TW_TRY(paste(key, parts_of(bricks_, key), values, is_last));
+  }
   interleave_wind(bricks_, key.brick, values);
   return {};
 }
@@ -40,12 +47,14 @@ Result<> Source::fill(BrickKey key, float* values, bool is_last) {
 Result<> Source::fill_scalar(BrickKey key, std::uint32_t variable, float* values) {
   std::vector<Part> parts = parts_of(bricks_, key);
   std::erase_if(parts, [&](const Part& part) { return part.slab.variable != variable; });
-  TW_TRY(paste(key, parts, values));
+  const Result<Result<>> pasted = paste(key, parts, values);
+  TW_TRY(pasted);
+  TW_TRY(*pasted);
   finish_scalar(bricks_, key.brick, variable, values);
   return {};
 }
 
-Result<> Source::paste(BrickKey key, std::vector<Part> parts, float* values, bool is_last) {
+Result<Result<>> Source::paste(BrickKey key, std::vector<Part> parts, float* values, bool is_last) {
   std::set<SlabKey> wanted;
   std::map<SlabKey, int> parts_left;
   for (const Part& part : parts) wanted.insert(part.slab), ++parts_left[part.slab];
@@ -60,22 +69,30 @@ Result<> Source::paste(BrickKey key, std::vector<Part> parts, float* values, boo
     for (const Part& part : parts) (seen.insert(part.slab).second ? firsts : others).push_back(part);
     std::ranges::copy(others, std::ranges::copy(firsts, parts.begin()).out);
   }
-  return try_in_parallel(
+  Result<> verdict;
+  const Result<> read = try_in_parallel(
       parts.size(), threads_,
       [&](std::size_t i) {
         const SlabKey of = parts[i].slab;
-        return slab_of(of, wanted).map([&](const SharedSlab& slab) {
-          fill_part(bricks_, key.brick, parts[i], *slab, values);
+        return slab_of(of, wanted).map([&](const Result<SharedSlab>& slab) {
+          if (!slab) {
+            const std::scoped_lock lock(mutex_);
+            if (verdict) verdict = tl::unexpected(slab.error());
+            return;
+          }
+          fill_part(bricks_, key.brick, parts[i], **slab, values);
           if (!is_last || of.member != key.member || of.snapshot != key.snapshot) return;
           const std::scoped_lock lock(mutex_);
           if (--parts_left[of] == 0) forget(of);
         });
       },
       is_remote(bricks_.field().files) ? 1 : 4);
+  TW_TRY(read);
+  return Result<Result<>>(tl::in_place, verdict);
 }
 
 // Reads go on side by side while together they would fill no more than half of the cache.
-Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted) {
+Result<Result<SharedSlab>> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted) {
   std::unique_lock lock(mutex_);
   std::vector<SlabKey> keys;
   std::size_t bytes = 0;
@@ -83,7 +100,7 @@ Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted)
   for (;; was_read_.wait(lock)) {
     if (const auto found = by_key_.find(key); found != by_key_.end()) {
       by_age_.splice(by_age_.end(), by_age_, found->second);
-      return found->second->second;
+      return Result<Result<SharedSlab>>(tl::in_place, found->second->second);
     }
     if (being_read_.contains(key)) continue;
     keys = worth_reading_with(key, wanted);
@@ -109,7 +126,7 @@ Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted)
   TW_TRY(read);
   for (std::size_t k = keys.size(); k-- > 0;)
     if ((*read)[k]) keep(keys[k], *(*read)[k]);
-  return read->front();
+  return Result<Result<SharedSlab>>(tl::in_place, read->front());
 }
 
 // Of the member's slabs that are decoded anyway, as many as half fill the cache: `key`, and those that the

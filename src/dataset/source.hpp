@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <list>
 #include <map>
 #include <mutex>
@@ -21,6 +22,12 @@ class Source {
   // A brick is filled on that many `threads`, and on several in any case if they must wait for a server.
   Source(const field::Bricks& bricks, std::size_t slab_bytes_max, std::size_t threads = 1);
 
+  // Succeeds only if no step of the run samples a slab whose values are refused. Safe on any thread.
+  using Excuse = std::function<Result<>()>;
+  // From now on fill() leaves NaN for such a slab, if the excuse succeeds. Call it before any other thread
+  // has this.
+  void spare_unneeded(Excuse excuse) { excuse_ = std::move(excuse); }
+
   // `values` has room for Bricks::floats_max(). The errors are those of Dataset::read().
   // The snapshot's last brick leaves none of its slabs, so that the next can have their memory.
   Result<> fill(field::BrickKey key, float* values, bool is_last = false);
@@ -30,8 +37,10 @@ class Source {
  private:
   using Kept = std::list<std::pair<field::SlabKey, field::SharedSlab>>;
 
-  Result<> paste(field::BrickKey key, std::vector<field::Part> parts, float* values, bool is_last = false);
-  Result<field::SharedSlab> slab_of(field::SlabKey key, const std::set<field::SlabKey>& wanted);
+  // Of these, the outer error is that of a read, and the inner one a refusal of the values that were read.
+  Result<Result<>> paste(field::BrickKey key, std::vector<field::Part> parts, float* values,
+                         bool is_last = false);
+  Result<Result<field::SharedSlab>> slab_of(field::SlabKey key, const std::set<field::SlabKey>& wanted);
   std::vector<field::SlabKey> worth_reading_with(field::SlabKey key,
                                                  const std::set<field::SlabKey>& wanted) const;
   void forget(field::SlabKey key);
@@ -41,6 +50,7 @@ class Source {
   const std::size_t bytes_max_, threads_;
   const std::unique_ptr<platform::Objects> objects_;
   const Dataset dataset_;
+  Excuse excuse_;  // may be empty
   Pages pages_;
   std::mutex mutex_;  // for all that follows
   std::condition_variable was_read_;

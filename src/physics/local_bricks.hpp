@@ -26,6 +26,7 @@ class LocalBricks final : public field::BrickProvider {
   void read_ahead_through(std::vector<std::uint32_t> snapshots) { ahead_ = std::move(snapshots); }
   // From now on, a brick of either snapshot is made side by side with the other's. Likewise.
   void read_together(std::array<std::uint32_t, 2> snapshots) { pair_ = snapshots; }
+  void spare_unneeded(dataset::Source::Excuse excuse) { source_.spare_unneeded(std::move(excuse)); }
 
  private:
   struct Loading {

@@ -7,11 +7,15 @@
 
 #include "base/arithmetic.hpp"
 #include "base/threads.hpp"
+#include "job/bricks.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
+#include "physics/seed_sample.hpp"
 
 namespace tidewright::physics {
 namespace {
+
+using Excuse = dataset::Source::Excuse;
 
 constexpr std::size_t cohort_bytes_max = 128 * MiB;  // of particles and their records, for each thread
 constexpr std::size_t field_bytes_max = 960 * MiB;   // two snapshots of 256^3 cells; taken only as needed
@@ -95,11 +99,13 @@ class Cohort final : public Outlet {
 
   // Unless it is given bricks that are `kept` for the whole run, it has its own, and drops them as it goes.
   Result<> trace(const job::Submission& given, const field::Bricks& bricks,
-                 std::span<const std::unique_ptr<Stepper>> steppers, LocalBricks* kept = nullptr) {
+                 std::span<const std::unique_ptr<Stepper>> steppers, const Excuse& excuse,
+                 LocalBricks* kept = nullptr) {
     const job::Windows windows(job_);
     std::optional<LocalBricks> own;
     owns_bricks_ = kept == nullptr;
     LocalBricks& provider = kept ? *kept : own.emplace(bricks, field_bytes_max, steppers.size());
+    if (own) own->spare_unneeded(excuse);
 
     std::vector<std::future<Result<Waiting>>> shares;
     for (std::size_t nth = 0; nth < steppers.size(); ++nth) {
@@ -344,55 +350,92 @@ class Procession {
   std::deque<std::future<Traced>> begun_;
 };
 
+struct Run {
+  const job::Submission& given;
+  Pace pace;
+  sums::SharedTable* sums;
+  Effort effort;
+  std::optional<field::BrickShape> shape;  // or else one that suits this machine
+  Excuse excuse;
+};
+
+Result<> trace_range(const Run& run, job::TrajectoryRange range, const job::TrackSink& sink) {
+  const job::Submission& given = run.given;
+  TW_CHECK(range.first <= range.end && range.end <= given.job.trajectories());
+  const auto job = std::make_shared<job::Job>(given.job);
+  const std::uint64_t together =
+      std::min({range.size(), job->seeding.count, cohort_size(*job, run.effort.threads)});
+  job->plan = {.bricks = run.shape ? *run.shape : local_shape(job->field, job->timeline.dt, together),
+               .shard_size = 1,
+               .leg_steps = job->timeline.steps};
+  const Result<std::shared_ptr<const Program>> program =
+      Program::load(job, {.pace = run.pace, .confinement = Confinement::none});
+  TW_TRY(program);
+  std::vector<std::unique_ptr<Stepper>> steppers(
+      std::clamp<std::uint64_t>(together / 64, 1, run.effort.threads));
+  for (std::unique_ptr<Stepper>& stepper : steppers) stepper = (*program)->stepper();
+  const field::Bricks bricks(job->field, job->plan.bricks);
+  if (const std::uint64_t size =
+          run.pace == Pace::fast ? Procession::size_for(*job, bricks, range, run.effort.threads) : 0) {
+    std::vector<std::uint32_t> snapshots = snapshots_of(*job);
+    LocalBricks kept(bricks, field_bytes_max, divide_up(steppers.size(), snapshots.size()));
+    kept.spare_unneeded(run.excuse);
+    kept.read_ahead_through(std::move(snapshots));
+    Procession procession(*job, range, size, steppers.size());
+    std::vector<std::jthread> threads;
+    for (const std::unique_ptr<Stepper>& stepper : steppers) {
+      const auto trace = [&](job::TrajectoryRange some) {
+        auto cohort = std::make_unique<Cohort>(*job, some, run.sums, Effort{1, run.effort.steps_done});
+        return cohort->trace(given, bricks, {&stepper, 1}, run.excuse, &kept).map([&] {
+          return std::move(cohort);
+        });
+      };
+      threads.push_back(
+          try_thread([&, trace](const std::stop_token& stop) { procession.work(stop, trace); }));
+    }
+    if (std::ranges::any_of(threads, &std::jthread::joinable)) {
+      const Result<> outcome = procession.give(sink);
+      for (std::jthread& thread : threads) thread.request_stop();
+      if (!outcome) (*program)->interrupt();
+      TW_TRY(outcome);
+      range.first = range.end;
+    }
+  }
+  while (range.size() > 0) {
+    Cohort cohort(*job, take_cohort(*job, range, together), run.sums, run.effort);
+    TW_TRY(cohort.trace(given, bricks, steppers, run.excuse));
+    TW_TRY(cohort.rows().give(sink));
+  }
+  return {};
+}
+
+// A job fails for the values in the bricks that its steps use, and a cluster's bricks are far smaller than
+// ours. So a refusal stands only if a run on those meets one too. That run keeps no results.
+Result<> try_as_a_cluster(const job::Submission& given, Pace pace, unsigned threads,
+                          job::TrajectoryRange range) {
+  job::Job job = given.job;
+  job.seeding.filled_cells = find_filled_cells(given);
+  const field::BrickShape shape = job::choose_bricks(job, {.nodes = 2, .threads = 2});
+  return trace_range({given, pace, nullptr, {threads}, shape, {}}, range,
+                     [](const auto&) { return Result<>(); });
+}
+
 }  // namespace
 
 Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::SharedTable* sums,
                                    Effort effort) {
   const auto given = std::make_shared<const job::Submission>(std::move(submission));
   return [given, pace, sums, effort](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
-    TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());
-    const auto job = std::make_shared<job::Job>(given->job);
-    const std::uint64_t together =
-        std::min({range.size(), job->seeding.count, cohort_size(*job, effort.threads)});
-    job->plan = {.bricks = local_shape(job->field, job->timeline.dt, together),
-                 .shard_size = 1,
-                 .leg_steps = job->timeline.steps};
-    const Result<std::shared_ptr<const Program>> program =
-        Program::load(job, {.pace = pace, .confinement = Confinement::none});
-    TW_TRY(program);
-    std::vector<std::unique_ptr<Stepper>> steppers(
-        std::clamp<std::uint64_t>(together / 64, 1, effort.threads));
-    for (std::unique_ptr<Stepper>& stepper : steppers) stepper = (*program)->stepper();
-    const field::Bricks bricks(job->field, job->plan.bricks);
-    if (const std::uint64_t size =
-            pace == Pace::fast ? Procession::size_for(*job, bricks, range, effort.threads) : 0) {
-      std::vector<std::uint32_t> snapshots = snapshots_of(*job);
-      LocalBricks kept(bricks, field_bytes_max, divide_up(steppers.size(), snapshots.size()));
-      kept.read_ahead_through(std::move(snapshots));
-      Procession procession(*job, range, size, steppers.size());
-      std::vector<std::jthread> threads;
-      for (const std::unique_ptr<Stepper>& stepper : steppers) {
-        const auto trace = [&](job::TrajectoryRange some) {
-          auto cohort = std::make_unique<Cohort>(*job, some, sums, Effort{1, effort.steps_done});
-          return cohort->trace(*given, bricks, {&stepper, 1}, &kept).map([&] { return std::move(cohort); });
-        };
-        threads.push_back(
-            try_thread([&, trace](const std::stop_token& stop) { procession.work(stop, trace); }));
-      }
-      if (std::ranges::any_of(threads, &std::jthread::joinable)) {
-        const Result<> outcome = procession.give(sink);
-        for (std::jthread& thread : threads) thread.request_stop();
-        if (!outcome) (*program)->interrupt();
-        TW_TRY(outcome);
-        range.first = range.end;
-      }
-    }
-    while (range.size() > 0) {
-      Cohort cohort(*job, take_cohort(*job, range, together), sums, effort);
-      TW_TRY(cohort.trace(*given, bricks, steppers));
-      TW_TRY(cohort.rows().give(sink));
-    }
-    return {};
+    std::once_flag tried;
+    Result<> verdict;
+    const auto excuse = [&] {
+      // On a thread of its own, since the caller's is in the middle of a step.
+      std::call_once(tried, [&] {
+        verdict = try_async([&] { return try_as_a_cluster(*given, pace, effort.threads, range); }).get();
+      });
+      return verdict;
+    };
+    return trace_range({*given, pace, sums, effort, std::nullopt, excuse}, range, sink);
   };
 }
 
