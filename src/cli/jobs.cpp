@@ -7,6 +7,7 @@
 #include "cli/commands.hpp"
 #include "cli/earlier_ends.hpp"
 #include "cli/progress.hpp"
+#include "client/wind_copies.hpp"
 #include "physics/prepare.hpp"
 #include "platform/real/files.hpp"
 
@@ -63,6 +64,8 @@ Result<> submit(Options options) {
   }
   std::optional<control::JobKey> key;
   if (options.key) key = {*options.key, fingerprint_of(*submission)};
+  // After the fingerprint, which must not depend on the cluster.
+  TW_TRY(client::pin_for_cluster(**client, submission->job.field.files));
   const Result<JobId> id = (*client)->submit(std::move(*submission), drawn, key);
   TW_TRY(id);
   fmt::print("{}\n", control::job_id_text(*id));

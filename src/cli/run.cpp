@@ -13,6 +13,7 @@
 #include "cli/progress.hpp"
 #include "cli/side_grids.hpp"
 #include "client/results.hpp"
+#include "client/wind_copies.hpp"
 #include "deploy/local_cluster.hpp"
 #include "deploy/process.hpp"
 #include "export/export.hpp"
@@ -117,6 +118,7 @@ Result<> trace_and_export(const fs::path& folder, job::Submission submission, co
                           const std::vector<exports::GridRequest>& grids) {
   const auto client = client::Client::open(deploy::cluster_file_in(folder));
   TW_TRY(client);
+  TW_TRY(client::pin_for_cluster(**client, submission.job.field.files));
   const Result<JobId> id = (*client)->submit(std::move(submission));
   TW_TRY(id);
   std::optional<std::string> hopeless;  // all its nodes have the same limits, and no other will come

@@ -237,6 +237,11 @@ Result<membership::View> Client::view() {
   return cluster_as_told(~JobId{0}).map(&control::ClusterStatus::view);
 }
 
+std::vector<control::Answer> Client::ask_each(const std::vector<std::string>& addresses,
+                                              const control::Question& question) {
+  return enquirer_->ask_each(addresses, question);
+}
+
 Result<JobStatus> Client::status(JobId id) {
   auto outcome = enquirer_->ask(ask::Status{id});
   const bool hearsay = outcome && !outcome->from_coordinator;

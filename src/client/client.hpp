@@ -31,6 +31,9 @@ class Client {
   Result<> upload(control::ask::UploadSeeds piece);
   Result<control::DiskRoom> room(std::uint32_t copies);
   Result<membership::View> view();
+  // The answers of those nodes that reply within a moment.
+  std::vector<control::Answer> ask_each(const std::vector<std::string>& addresses,
+                                        const control::Question& question);
 
   // These five also answer when there is no coordinator, from what the other nodes last heard.
   // A job is then shown as done only if the nodes that answer still hold it twice, and else as repairing.

@@ -3,6 +3,7 @@
 #include "base/stored.hpp"
 #include "control/coordinator/coordinator.hpp"
 #include "control/election.hpp"
+#include "control/file_matcher.hpp"
 #include "control/relay.hpp"
 #include "control/route.hpp"
 #include "control/seed_ferry.hpp"
@@ -401,6 +402,11 @@ class Control::Parts final : public platform::Network::Receiver {
         return reply(room.error());
       return introduced_ ? intake_.take(*piece, reply) : reply(Error{Error::Kind::unavailable, ""});
     }
+    if (auto* files = std::get_if<ask::SameFiles>(&request.question)) {
+      return matcher_.answer(std::move(*files), [this, from, number = request.number](Answer answer) {
+        links_.reply(from, Reply{number, false, bulletin_.version(), lead_address_, std::move(answer)});
+      });
+    }
     const auto* definition = std::get_if<ask::Definition>(&request.question);
     if (definition != nullptr && !worker_.remembers(definition->job) &&
         store_.deeds().contains(definition->job) && store_.deeds().at(definition->job).defined) {
@@ -459,6 +465,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Worker worker_;
   SeedIntake intake_;
   SeedFerry ferry_;
+  FileMatcher matcher_{platform_};
   std::optional<Election> election_;  // once the disk's id is known
   std::unique_ptr<Coordinator> coordinator_;
 

@@ -155,13 +155,22 @@ struct ForgetDisks {
 
   void serialize(auto& archive) { archive(disks, unlisted); }
 };
+// Each node answers for itself: Accepted, or an Error that is `bad_input` if one of these paths leads it to
+// another file or folder than the client's, such as a copy.
+struct SameFiles {
+  static constexpr std::size_t files_max = 256;
+
+  std::vector<std::pair<std::string, std::uint64_t>> files;  // each with its Objects::identity_of()
+
+  void serialize(auto& archive) { archive(files); }
+};
 
 }  // namespace ask
 
 using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
                               ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed,
                               ask::Outcomes, ask::SetService, ask::Drained, ask::DropSeeds, ask::Room,
-                              ask::Find, ask::Begin, ask::ForgetDisks>;
+                              ask::Find, ask::Begin, ask::ForgetDisks, ask::SameFiles>;
 
 struct Accepted {
   void serialize(auto&) {}

@@ -58,7 +58,8 @@ class Container {
   // The strings in an array of text, one for each place along its first dimension. None if they cannot be
   // made out.
   virtual Result<std::vector<std::string>> labels(Means, const Array&) const { return {}; }
-  // For File::pins, where the array's pieces are objects of their own.
+  // For File::pins, where the array's pieces are objects of their own. An array that was opened with a pin
+  // without checksums is pinned anew in the same records, and must be unchanged.
   virtual Result<Bytes> pin(platform::Objects&, const Array&, const Needed&) const { return Bytes{}; }
   // The most that it will come to hold.
   virtual std::size_t memory_bytes() const;

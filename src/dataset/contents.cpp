@@ -20,8 +20,6 @@
 namespace tidewright::dataset {
 namespace {
 
-constexpr std::size_t pin_bytes_max = 2 * MiB;  // of the job's 6
-
 // From the last snapshot before the run to the first after it. Without a start, the run begins with the
 // array.
 Needed records_needed(const cf::Survey& survey, const Request& request) {

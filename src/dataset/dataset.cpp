@@ -11,12 +11,12 @@
 #include "dataset/audit/values.hpp"
 #include "dataset/buffered.hpp"
 #include "dataset/cf/packing.hpp"
+#include "dataset/excerpt.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/grib/likeness.hpp"
 #include "dataset/pieces/codecs.hpp"
 #include "dataset/recent.hpp"
 #include "field/rings/ring_parts.hpp"
-#include "platform/real/objects/copies.hpp"
 
 namespace tidewright::dataset {
 
@@ -217,15 +217,12 @@ Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_
                                  : 0;
   const std::uint64_t sample =
       file.checksums.digest() ^ (platform::is_url(file.path) ? file.sample.value_or(0) : 0) ^ roll << 32;
-  // A copy that is changed between two submits is sound for the later job alone.
-  const std::int64_t submitted =
-      !file.checksums && file.sighting && platform::is_elsewhere(*file.sighting) ? file.sighting->time : 0;
   std::array<std::byte, 144> bytes{};
   auto end = bytes.begin();
   for (const ByteView part :
        {bytes_of(names), bytes_of(file.bytes), bytes_of(file.stamp), bytes_of(place), bytes_of(in_file.first),
         bytes_of(box), bytes_of(layout.dimension), bytes_of(layout.to_common_units), bytes_of(reordered),
-        bytes_of(file.edition), bytes_of(sample), bytes_of(submitted), bytes_of(session)})
+        bytes_of(file.edition), bytes_of(sample), bytes_of(session)})
     end = std::ranges::copy(part, end).out;
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.low64, hash.high64};
@@ -288,8 +285,11 @@ Result<std::vector<DecodedSlab>> Dataset::decode(platform::Objects& objects, std
                                                  Pages& pages) const {
   const field::Files& files = field_->files;
   std::map<std::array<std::uint32_t, 2>, std::vector<std::size_t>> by_file_and_variable;
-  for (std::size_t s = 0; s < slabs.size(); ++s)
-    by_file_and_variable[{field::Slabs(*field_, slabs[s]).stretch().file, slabs[s].variable}].push_back(s);
+  for (std::size_t s = 0; s < slabs.size(); ++s) {
+    const field::Stretch& stretch = files.stretch(slabs[s].member, slabs[s].variable, slabs[s].snapshot);
+    if (is_left_out(stretch)) return beyond_the_run(*field_, slabs[s].snapshot);
+    by_file_and_variable[{stretch.file, slabs[s].variable}].push_back(s);
+  }
 
   std::vector<DecodedSlab> all(slabs.size());
   for (const auto& [where, places] : by_file_and_variable) {

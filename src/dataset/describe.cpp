@@ -230,34 +230,17 @@ Result<field::Description> describe_files(platform::Objects& objects, Request re
   return Describer(objects, request).run(*joined);
 }
 
-// If an excerpt is refused, the whole says why.
-Result<Described> describe_enough(platform::Objects& objects, const Request& request,
-                                  const Matches& matches) {
-  if (request.stays_within_run) {
-    Watched watched(objects);
-    if (std::optional<Excerpt> excerpt = Excerpt::of(watched, request, matches)) {
-      Result<field::Description> field =
-          watched.vouch_for(describe_files(watched, request, excerpt->matches));
-      if (field && excerpt->is_borne_out_by(*field, request))
-        return Described{std::move(*field), std::move(excerpt->passed_over)};
-    }
-  }
-  Watched watched(objects);
-  Result<field::Description> field = watched.vouch_for(describe_files(watched, request, matches));
-  TW_TRY(field);
-  return Described{std::move(*field)};
-}
-
 }  // namespace
 
 Result<Described> describe(platform::Objects& objects, const Request& request, const Matches& matches) {
   TW_CHECK(!request.patterns.empty() && (request.wind.size() == 2 || request.wind.size() == 3));
   const std::chrono::nanoseconds began = std::chrono::system_clock::now().time_since_epoch();
-  Result<Described> described = describe_enough(objects, request, matches);
-  if (!described) return bad_input(described.error().message);
-  if (request.is_cut_to_run) cut_to_run(request, described->field);
-  if (const Result<> pinned = pin_files(objects, request, began.count(), described->field.files.files);
-      !pinned)
+  Watched watched(objects);
+  Result<field::Description> field = watched.vouch_for(describe_files(watched, request, matches));
+  if (!field) return bad_input(field.error().message);
+  Described described{std::move(*field)};
+  if (request.stays_within_run) described.passed_over = leave_out_distant_files(request, described.field);
+  if (const Result<> pinned = pin_files(objects, request, began.count(), described.field.files); !pinned)
     return bad_input(pinned.error().message);
   return described;
 }

@@ -8,10 +8,10 @@ namespace tidewright::dataset {
 
 struct Described {
   field::Description field;
-  std::vector<std::string> passed_over = {};  // the files that were not opened: see excerpt.hpp
+  std::vector<std::string> passed_over = {};  // the files that the job leaves out: see excerpt.hpp
 };
 
-// The description has every snapshot of the files that were opened, not only the run's, and its calendar is
+// The description has every snapshot of the files, not only the run's, and its calendar is
 // one that calendar_named() knows. `top_and_bottom` is left to the caller.
 // Errors are bad_input, and name the data file, the variable and the remedy.
 Result<Described> describe(platform::Objects& objects, const Request& request, const Matches& matches);

@@ -1,31 +1,25 @@
-// The files of a long archive that a short run needs. Files whose names differ only in their numbers form a
-// series. If its first, second and last files show that it has one for each step of time, their order tells
-// where the run lies. Only those round the run and at the ends are then opened, and they must bear that out.
+// The files of a long archive that a short run needs. All are opened and judged first, so no name decides
+// anything. The job then keeps only those round the run, since the others might not fit into it. The field
+// keeps all its times, so a read gives the whole archive's values, or fails.
 #pragma once
 
 #include "dataset/paths.hpp"
 
 namespace tidewright::dataset {
 
-struct Excerpt {
-  Matches matches;
-  std::vector<std::string> passed_over;
-  // The times that the first member's wind should have, from the start to the end of each series.
-  std::vector<std::vector<double>> times;
-  std::array<double, 2> covered{};  // no file that is passed over should have a time within these
+// Returns the paths of the files that it has left out.
+std::vector<std::string> leave_out_distant_files(const Request& request, field::Description& field);
 
-  // Nothing, unless it would leave out most of the files.
-  static std::optional<Excerpt> of(platform::Objects& objects, const Request& request, const Matches& all);
-  bool is_borne_out_by(const field::Description& field, const Request& request) const;
-};
+// Whether the stretch stands for such files. It then has none of its own.
+bool is_left_out(const field::Stretch& stretch);
+bool has_left_out(const field::Files& files);
+tl::unexpected<Error> beyond_the_run(const field::Description& field, std::uint32_t snapshot);
 
-// True of every file that the excerpt which gave those has passed over, and of any other name of its series.
+// True of every file that was left out, and of any other whose name differs from one only in its numbers.
 bool may_be_passed_over(const field::Files& kept, const std::string& path);
 
-// Leaves the field only the snapshots that the run lies between, and one more on each side.
-void cut_to_run(const Request& request, field::Description& field);
-
-// Of the first pattern. Nothing, unless they are a small part of all the files.
+// The first of each series of the first pattern's files, whose names differ only in their numbers. Nothing,
+// unless they are a small part of all the files.
 std::optional<Matches> first_of_each_series(const Matches& all);
 
 }  // namespace tidewright::dataset

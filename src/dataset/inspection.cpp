@@ -1,7 +1,5 @@
 #include "dataset/inspection.hpp"
 
-#include <xxhash.h>
-
 #include "dataset/grib/likeness.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pins.hpp"
@@ -14,23 +12,10 @@ constexpr std::size_t stores_at_once = 32, notebooks_at_once = 8;
 
 // A wind that gets checksums is promised to be noticed even if it changes under the same ETag.
 bool may_trust_lists(const Request& request, std::span<const Match> matches) {
-  std::uint64_t cost = 0;
+  std::uint64_t bytes = 0;
   for (const Match& match : matches)
-    for (const auto& [path, listed] : match.listed) cost += cost_of_reading({path, listed.bytes});
-  return !request.pins_bytes && cost > small_wind_bytes_max;
-}
-
-// It changes with any of the files. 0 if one is not listed.
-std::uint64_t mark_of_all(std::span<const Match> matches) {
-  std::uint64_t all = 1;
-  for (const Match& match : matches) {
-    for (const Paths& paths : match.files) {
-      const auto listed = match.listed.find(paths.front());
-      if (listed == match.listed.end()) return 0;
-      all = XXH3_64bits_withSeed(&listed->second.mark, sizeof all, all);
-    }
-  }
-  return all;
+    for (const auto& [path, listed] : match.listed) bytes += listed.bytes;
+  return !request.pins_bytes && bytes > small_wind_bytes_max;
 }
 
 }  // namespace
@@ -44,14 +29,13 @@ Inspection::Inspection(platform::Objects& objects, std::span<const Match> matche
     : objects_(objects),
       question_(std::move(question)),
       trusts_lists_(may_trust_lists(question_.request, matches)),
-      likeness_(grib::Likeness::for_job(objects, question_.request, question_.names, question_.files)),
-      mark_of_all_(likeness_ ? mark_of_all(matches) : 0) {
+      likeness_(grib::Likeness::for_job(objects, question_.request, question_.names, question_.files)) {
   const Request& request = question_.request;
+  // A note must follow from the file's bytes alone. What a GRIB file holds also depends on ecCodes's tables.
   const std::optional<Fingerprint> asked =
-      request.format == field::Format::zarr || question_.files < noted_files_min
+      request.format != field::Format::netcdf || question_.files < noted_files_min
           ? std::nullopt
-          : Notebook::fingerprint_of_question(request, question_.names, question_.dated,
-                                              likeness_ != nullptr);
+          : Notebook::fingerprint_of_question(request, question_.names, question_.dated);
   for (const Match& match : matches) {
     Notebook* const notebook =
         asked && !match.pattern.empty() ? &notebooks_.emplace_back(*asked, match.pattern) : nullptr;
@@ -81,11 +65,6 @@ Result<const Contents*> Inspection::next() {
   const File& file = files_.at(given_++);
   Look look = ahead_->next();
   TW_TRY(look.note);
-  // A presumption rests on another file too, so its note holds only while a bucket lists all files unchanged.
-  if (likeness_ && likeness_->has_presumed()) {
-    look.listed_mark = look.listed_mark != 0 && mark_of_all_ != 0 ? look.listed_mark ^ mark_of_all_ : 0;
-    look.testimony.reset();
-  }
   if (file.notebook && !look.is_recalled && (look.listed_mark != 0 || look.testimony)) {
     file.notebook->add(*look.note, look.listed_mark, std::move(look.testimony));
     has_learnt_ = true;
@@ -117,7 +96,7 @@ Inspection::Look Inspection::look(const File& file) {
   const auto place = file.match.listed.find(path);
   const platform::Listed* const listed = place == file.match.listed.end() ? nullptr : &place->second;
   if (trusts_lists_ && entry && listed && entry->file_bytes == listed->bytes &&
-      (entry->listed_mark == listed->mark || entry->listed_mark == (listed->mark ^ mark_of_all_)))
+      entry->listed_mark == listed->mark)
     return {file.notebook->note_of(*entry, {path, listed->bytes, listed->stamp}), true};
 
   const bool has_head = entry && !entry->testimony.ranges.empty() && entry->testimony.ranges[0].first == 0;

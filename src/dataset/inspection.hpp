@@ -50,7 +50,6 @@ class Inspection {
   const Question question_;
   const bool trusts_lists_;
   const std::shared_ptr<grib::Likeness> likeness_;  // may be null
-  const std::uint64_t mark_of_all_;
   std::deque<Notebook> notebooks_;
   std::vector<File> files_;
   std::size_t given_ = 0;

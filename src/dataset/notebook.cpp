@@ -23,9 +23,7 @@ Fingerprint fingerprint_of_text(const std::string& text) {
 }
 
 std::size_t bytes_of(const Notebook::Entry& entry) {
-  std::size_t bytes = sizeof entry + entry.own.size() + std::span(entry.testimony.ranges).size_bytes();
-  for (const auto& [name, pin] : entry.pins) bytes += name.size() + pin.size();
-  return bytes;
+  return sizeof entry + entry.own.size() + std::span(entry.testimony.ranges).size_bytes();
 }
 
 std::optional<std::array<std::int64_t, 4>> marks_of(const char* path) {
@@ -39,7 +37,7 @@ std::optional<std::array<std::int64_t, 4>> marks_of(const char* path) {
 std::set<std::string> settings_of_libraries() {
   std::set<std::string> settings;
   for (char** variable = environ; *variable != nullptr; ++variable)
-    for (const char* start : {"LD_", "ECCODES_", "GRIB_", "HDF5_", "PROJ_"})
+    for (const char* start : {"LD_", "HDF5_", "PROJ_"})
       if (std::string_view(*variable).starts_with(start)) settings.insert(*variable);
   return settings;
 }
@@ -48,17 +46,16 @@ std::set<std::string> settings_of_libraries() {
 
 std::optional<Fingerprint> Notebook::fingerprint_of_question(const Request& request,
                                                              const std::vector<std::string>& names,
-                                                             const std::set<std::string>& dated,
-                                                             bool may_presume) {
+                                                             const std::set<std::string>& dated) {
   const auto program = marks_of("/proc/self/exe");
   if (!program) return std::nullopt;
   // The run's span matters only to the pins of a Zarr store, which is never noted.
   Request keys = request;
   keys.folder.clear(), keys.patterns.clear(), keys.more_patterns.clear();
-  keys.start.reset(), keys.end.reset(), keys.runtime = 0, keys.stays_within_run = keys.is_cut_to_run = false;
+  keys.start.reset(), keys.end.reset(), keys.runtime = 0, keys.stays_within_run = false;
   // The loader's cache is written anew whenever a library is installed.
-  return fingerprint_of(flat::encode(*program, marks_of("/etc/ld.so.cache"), settings_of_libraries(), keys,
-                                     names, dated, may_presume));
+  return fingerprint_of(
+      flat::encode(*program, marks_of("/etc/ld.so.cache"), settings_of_libraries(), keys, names, dated));
 }
 
 Notebook::Notebook(Fingerprint question, const std::string& pattern) {
@@ -85,10 +82,7 @@ const Notebook::Entry* Notebook::find(const std::string& path) {
 }
 
 Note Notebook::note_of(const Entry& entry, platform::Object object) const {
-  return {{std::move(object), {entry.pins.begin(), entry.pins.end()}},
-          earlier_forms_.at(entry.form),
-          entry.own,
-          bytes_of(entry)};
+  return {{std::move(object)}, earlier_forms_.at(entry.form), entry.own, bytes_of(entry)};
 }
 
 void Notebook::add(const Note& note, std::uint64_t listed_mark, std::optional<Testimony> testimony) {
@@ -106,7 +100,7 @@ void Notebook::add(const Note& note, std::uint64_t listed_mark, std::optional<Te
     added_bytes_ += note.form->bytes.size();
   }
   Entry entry{note.file.object.bytes, listed_mark, std::move(testimony).value_or(Testimony()),
-              note.form->fingerprint, note.own,    {note.file.pins.begin(), note.file.pins.end()}};
+              note.form->fingerprint, note.own};
   added_bytes_ += bytes_of(entry);
   added_[fingerprint_of_text(path)] = std::move(entry);
 }

@@ -1,6 +1,6 @@
-// What earlier jobs of this user learnt of the files of one pattern, kept in the user's cache. A notebook
-// belongs to one build of the program, its libraries, and the job's keys. It holds no path, and no error.
-// Whoever recalls an entry must show that its file is still the same: see inspection.cpp.
+// What earlier jobs of this user learnt of the NetCDF files of one pattern, kept in the user's cache. A
+// notebook belongs to one build of the program, its libraries, and the job's keys. It holds no path, and no
+// error. Whoever recalls an entry must show that its file is still the same: see inspection.cpp.
 #pragma once
 
 #include <set>
@@ -17,7 +17,6 @@ class Notebook {
     Testimony testimony;            // may be empty
     Fingerprint form{};
     Bytes own;  // as in a Note
-    std::vector<std::pair<std::string, Bytes>> pins;
 
     bool operator==(const Entry&) const = default;
   };
@@ -25,8 +24,7 @@ class Notebook {
   // Of all that decides what look_into() finds in given bytes. Nothing, if the program cannot be told apart.
   static std::optional<Fingerprint> fingerprint_of_question(const Request& request,
                                                             const std::vector<std::string>& names,
-                                                            const std::set<std::string>& dated,
-                                                            bool may_presume);
+                                                            const std::set<std::string>& dated);
 
   Notebook(Fingerprint question, const std::string& pattern);
 

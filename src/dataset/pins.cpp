@@ -5,8 +5,11 @@
 #include <bit>
 
 #include "base/arithmetic.hpp"
+#include "base/schema.hpp"
 #include "dataset/ahead.hpp"
+#include "dataset/formats.hpp"
 #include "dataset/parallel.hpp"
+#include "dataset/zarr/pin.hpp"
 #include "platform/checksums.hpp"
 #include "platform/sample.hpp"
 
@@ -15,20 +18,59 @@ namespace {
 
 using platform::Object;
 
-constexpr std::uint64_t block_bytes_min = 4 * KiB, task_bytes = 8 * MiB, request_cost = 256 * KiB;
+constexpr std::uint64_t block_bytes_min = 4 * KiB, task_bytes = 8 * MiB;
 constexpr std::size_t threads_max = 32, readers_max = 8;  // the latter hold up to 8 MiB each
 
-// One for each of very many files would crowd the job. They then share one, which changes with any of theirs,
-// and a node knows a file by its ctime alone.
-void merge_editions(std::vector<field::File>& files) {
-  if (files.size() <= 32'768) return;
-  std::uint32_t all = 0;
-  for (const field::File& file : files) all = 31 * all + file.object.edition;
-  for (field::File& file : files) {
-    file.object.set_edition(all);
-    file.object.is_sample_whole.reset();
-    if (file.object.sighting) file.object.sighting->file_system ^= 2;  // no longer that of any path
+bool is_among(Stores stores, const Object& object) {
+  return stores == Stores::all || !platform::is_url(object.path);
+}
+
+std::vector<Object*> objects_of(field::Files& files) {
+  std::vector<Object*> all;
+  for (field::File& file : files.files)
+    for (Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined))
+      all.push_back(&object);
+  return all;
+}
+
+std::int64_t stamp_of(const auto& pins) {
+  const Bytes bytes = wire::encode(pins);
+  return static_cast<std::int64_t>(XXH3_64bits(bytes.data(), bytes.size()));
+}
+
+zarr::Pin decoded(const Bytes& pin) { return schema::decode<zarr::Pin>(pin).value(); }
+
+std::uint64_t bytes_of_wind(const field::Files& files) {
+  std::uint64_t bytes = 0;
+  for (const field::File& file : files.files) {
+    if (files.format != field::Format::zarr)
+      bytes += file.object.bytes;
+    else
+      for (const auto& [name, pin] : file.pins) bytes += decoded(pin).bytes();
   }
+  return bytes;
+}
+
+// Each of its arrays has an equal share of the job's room, as in look_into().
+Result<> complete_checksums_of_store(platform::Objects& objects, field::File& store, std::size_t stores) {
+  Purpose purpose;
+  for (const auto& [name, pin] : store.pins)
+    if (!decoded(pin).has_checksums()) purpose.variables.push_back(name);
+  if (purpose.variables.empty()) return {};
+  HeadBytes heads = 0;
+  Buffered buffered(objects, heads);
+  const OpenContainer container = open_container(buffered, field::Format::zarr, store, purpose);
+  TW_TRY(container);
+  const Needed needed{.pin_bytes_max = pin_bytes_max / stores / store.pins.size(),
+                      .checksummed_bytes_max = UINT64_MAX,
+                      .checksums_max = checksums_max / stores / store.pins.size()};
+  for (const std::string& name : purpose.variables) {
+    Result<Bytes> pin = (*container)->pin(objects, *(*container)->find(name), needed);
+    TW_TRY(pin);
+    store.pins[name] = std::move(*pin);
+  }
+  store.object.stamp = stamp_of(store.pins);
+  return {};
 }
 
 // Checksums vouch only for the bytes that were described, and an edit may keep a file's size and time.
@@ -48,10 +90,6 @@ Result<> add_checksums_as_described(platform::Objects& objects, std::span<Object
 }
 
 }  // namespace
-
-std::uint64_t cost_of_reading(const Object& object) {
-  return object.needs_sample() ? object.bytes : std::max(object.bytes, request_cost);
-}
 
 Result<> add_checksums(platform::Objects& objects, std::span<Object* const> all, std::uint64_t count_max) {
   std::uint64_t bytes = 0;
@@ -111,34 +149,58 @@ Result<> add_samples(platform::Objects& objects, std::span<Object* const> all) {
 }
 
 Result<> pin_files(platform::Objects& objects, const Request& request, std::int64_t began,
-                   std::vector<field::File>& files) {
-  std::vector<Object*> all;
-  for (field::File& file : files)
-    for (Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined))
-      all.push_back(&object);
-  if (request.format != field::Format::zarr) {
-    std::uint64_t cost = 0;
-    for (const Object* object : all) cost += cost_of_reading(*object);
+                   field::Files& files) {
+  const std::vector<Object*> all = objects_of(files);
+  if (request.pins_bytes || bytes_of_wind(files) <= small_wind_bytes_max) {
+    TW_TRY(complete_checksums(objects, files, Stores::all));
+  } else if (files.format != field::Format::zarr) {
     std::vector<Object*> to_sample;
     std::ranges::copy_if(all, std::back_inserter(to_sample), &Object::needs_sample);
-    TW_TRY(request.pins_bytes || cost <= small_wind_bytes_max ? add_checksums_as_described(objects, all)
-                                                              : add_samples(objects, to_sample));
+    TW_TRY(add_samples(objects, to_sample));
+    for (field::File& file : files.files)
+      if (!file.joined.empty()) file.object.stamp = stamp_of(file.joined);
   }
-  for (field::File& file : files) {
-    if (file.joined.empty()) continue;
-    const Bytes pins = wire::encode(file.joined);
-    file.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));
-  }
+  if (request.pins_bytes) return {};
 
   std::map<std::string, std::optional<platform::Sighting>> by_folder;
-  for (Object* object : request.pins_bytes ? std::span<Object*>() : std::span(all)) {
+  for (Object* object : all) {
     const auto [known, is_new] = by_folder.try_emplace(object->path.substr(0, object->path.rfind('/')));
     if (is_new) known->second = objects.sight(object->path);
     if (known->second) object->sighting = {began, known->second->file_system};
   }
-  for (field::File& file : files)
+  for (field::File& file : files.files)
     if (!file.joined.empty()) file.object.sighting = file.joined.front().sighting;
-  merge_editions(files);
+  return {};
+}
+
+std::uint64_t bytes_without_checksums(const field::Files& files, Stores stores) {
+  std::uint64_t bytes = 0;
+  for (const field::File& file : files.files) {
+    if (files.format != field::Format::zarr) {
+      for (const Object& object : file.joined.empty() ? std::span(&file.object, 1) : std::span(file.joined))
+        bytes += is_among(stores, object) && !object.checksums ? object.bytes : 0;
+    } else if (is_among(stores, file.object)) {
+      for (const auto& [name, encoded] : file.pins)
+        if (const zarr::Pin pin = decoded(encoded); !pin.has_checksums()) bytes += pin.bytes();
+    }
+  }
+  return bytes;
+}
+
+Result<> complete_checksums(platform::Objects& objects, field::Files& files, Stores stores) {
+  if (files.format == field::Format::zarr) {
+    for (field::File& store : files.files)
+      if (is_among(stores, store.object))
+        TW_TRY(complete_checksums_of_store(objects, store, files.files.size()));
+    return {};
+  }
+  std::vector<Object*> lacking = objects_of(files);
+  std::erase_if(lacking,
+                [&](const Object* object) { return object->checksums || !is_among(stores, *object); });
+  for (Object* object : lacking) object->sample.reset(), object->is_sample_whole.reset();
+  TW_TRY(add_checksums_as_described(objects, lacking));
+  for (field::File& file : files.files)
+    if (!file.joined.empty()) file.object.stamp = stamp_of(file.joined);
   return {};
 }
 

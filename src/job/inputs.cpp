@@ -170,6 +170,10 @@ Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path
     hung_folders.insert(input.parent_path());
     calls.emplace(patience);
   }
+  // The names of a very long archive do not all fit into the job.
+  if (dataset::has_left_out(job.field.files))
+    for (const fs::path& name : {fs::absolute(path, ignored), fs::canonical(path, ignored)})
+      if (dataset::may_be_passed_over(job.field.files, name)) return name.string();
   return std::nullopt;
 }
 

@@ -169,11 +169,13 @@ void read_files(const Section& field, const Section& time, std::optional<field::
 
   request.scans_all = field.flag("scan_all");
   request.stays_within_run =
-      !is_outline && !request.scans_all && (!job.physics.builtin.empty() || field.flag("cut_to_run"));
+      (field.flag("cut_to_run") || !job.physics.builtin.empty()) && !is_outline && !request.scans_all;
   dataset::Described described = describe_files(field, format, std::move(request));
   job.field = std::move(described.field);
   read_flux_keys(field, job.field);
-  std::ranges::remove_copy_if(described.passed_over, std::back_inserter(job.inputs), platform::is_url);
+  // Those whose names do not fit are still known by their series: see input_at().
+  for (std::size_t bytes = 0; std::string & path : described.passed_over)
+    if (!platform::is_url(path) && (bytes += path.size()) <= 3 * MiB) job.inputs.push_back(std::move(path));
   if (field.has("members") && field.whole("members", 1, members_max) != job.field.members) {
     field.refuse("members",
                  fmt::format("differs from the {} in field.files; leave it out", job.field.members));

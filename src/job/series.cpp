@@ -18,7 +18,6 @@ void read_series_keys(const Section& field, dataset::Request& request) {
     request.longest_interval = seconds_in(field, "longest_interval");
     if (*request.longest_interval < 0) field.refuse("longest_interval", R"(must be above 0, such as "6h")");
   }
-  request.is_cut_to_run = field.flag("cut_to_run");
   request.members_by_place = field.has("pair_members");
   if (request.members_by_place && field.text("pair_members", "\"by place\"") != "by place")
     field.refuse("pair_members", R"(must be "by place"; leave it out to pair members by number or label)");

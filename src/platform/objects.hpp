@@ -47,8 +47,8 @@ class Checksums {
   std::uint64_t digest_ = 0;
 };
 
-// When and where `submit` looked at a file. With these a node tells a copy that was made beforehand from a
-// file that has been changed or replaced since: see real/objects/copies.hpp.
+// When and where `submit` looked at a file. With these a node tells a file that has been changed since from
+// a copy, or one that may be put back: see real/objects/copies.hpp.
 struct Sighting {
   std::int64_t time = 0;          // in nanoseconds since 1970
   std::uint64_t file_system = 0;  // 0 if it is unknown
@@ -182,6 +182,9 @@ class Objects {
   virtual Result<Object> as_it_is_here(const Object& object) { return object; }
   // Of the file or folder, now. Nothing for a URL.
   virtual std::optional<Sighting> sight(const std::string& /*path*/) { return std::nullopt; }
+  // Equal on two machines only if the path leads both to the very same file or folder, and not to copies.
+  // 0 for a URL, or if nothing is there.
+  virtual std::uint64_t identity_of(const std::string& /*path*/) { return 0; }
   // What was read of the object makes no sense, so a cache must not serve it again.
   virtual void distrust(const Object&) {}
   // The caller goes on without what this error hides, and has made sure that no wrong answer can follow.

@@ -254,11 +254,10 @@ def test_a_server_that_takes_few_requests_at_once_is_given_few(archive):
 
 
 @pytest.mark.parametrize("hours", [(40, 46), (46, 40), (0, 3), (92, 95)])
-def test_a_short_run_opens_only_the_files_near_it(archive, hours):
+def test_a_short_run_has_the_bits_of_the_whole_archive(archive, hours):
     archive.enlarge()
     digest = archive.digest_of_whole(*hours)
     assert Reference(archive.job("http", *hours)).digest == digest
-    assert len(archive.asked) <= 14
 
 
 @pytest.mark.parametrize(
@@ -283,10 +282,9 @@ def test_names_that_mislead_change_nothing(archive, flaw):
         assert Reference(archive.job("", 40, 46, **keys)).digest == digest
 
 
-def test_on_trust_a_file_that_is_not_opened_has_the_time_of_its_name(archive):
+def test_a_second_file_for_a_time_is_refused_whatever_its_name(archive):
     archive.set_hour("w70.nc", 43)
-    assert Reference(archive.job("", 40, 46)).digest == archive.digest_of_whole(40, 46)
-    assert "w70.nc" in tidewright("reference", archive.job("", 40, 46, scan_all=True), expect=2).stderr
+    assert "w70.nc" in tidewright("reference", archive.job("", 40, 46), expect=2).stderr
 
 
 def test_a_users_physics_may_read_at_any_time(archive):
@@ -295,31 +293,33 @@ def test_a_users_physics_may_read_at_any_time(archive):
 
 
 @pytest.mark.parametrize("hours", [(40, 46), (46, 40), (0, 3), (92, 95)])
-def test_a_field_that_is_cut_to_the_run_spares_any_physics_the_other_files(archive, hours):
+def test_a_field_that_is_cut_to_the_run_has_the_same_bits(archive, hours):
     archive.enlarge()
     near = READS_FAR_AHEAD.replace("40 * 3600", "dt")
     digest = archive.digest_of_whole(*hours, physics=near)
     assert archive.digest_of_whole(*hours, physics=near, cut_to_run=True) == digest
     assert Reference(archive.job("http", *hours, physics=near, cut_to_run=True)).digest == digest
-    assert len(archive.asked) <= 14
 
 
-def test_beyond_a_cut_field_the_wind_is_that_at_its_edge(archive):
+def test_a_read_beyond_the_cut_is_right_or_fails(archive):
     far = {"physics": READS_FAR_AHEAD, "cut_to_run": True}
-    digest = Reference(archive.job("", 10, 12, physics=READS_FAR_AHEAD, files=["wind/w{9,10,11,12,13}.nc"])).digest
-    assert Reference(archive.job("", 10, 12, **far)).digest == archive.digest_of_whole(10, 12, **far) == digest
+    assert archive.digest_of_whole(10, 12, **far) == archive.digest_of_whole(10, 12, physics=READS_FAR_AHEAD)
+    done = tidewright("reference", archive.job("", 10, 12, **far), expect=None)
+    assert done.returncode and "remove [field] cut_to_run" in done.stderr
 
 
 @pytest.mark.parametrize("lag_h", [-3, 3])
 def test_a_cut_field_keeps_what_a_mean_of_other_times_needs(tmp_path, lag_h):
     winds = flat_winds(hours=range(20))
-    write(tmp_path / "wind.nc", winds)
     means = replace(winds, values={"s": winds.values["u"]}, units=winds.units | {"s": "K"})
-    with edit(write(tmp_path / "means.nc", means)) as file:
-        file.createDimension("two", 2)
-        file["time"][:] += 3600 * lag_h + 1800
-        file.createVariable("bounds", "f8", ("time", "two"))[:] = file["time"][:][:, None] + [-3600, 0]
-        file["time"].bounds, file["s"].cell_methods = "bounds", "time: mean"
+    for hour in range(20):  # with the winds, enough files for some to be left out
+        for name in "uvw":
+            write(tmp_path / f"{name}{hour}.nc", winds, variables=[name], records=[hour])
+        with edit(write(tmp_path / f"means{hour}.nc", means, records=[hour])) as file:
+            file.createDimension("two", 2)
+            file["time"][:] += 3600 * lag_h + 1800
+            file.createVariable("bounds", "f8", ("time", "two"))[:] = file["time"][:][:, None] + [-3600, 0]
+            file["time"].bounds, file["s"].cell_methods = "bounds", "time: mean"
     physics = READS_FAR_AHEAD.replace("wind(p.position, p.time + 40 * 3600)[0]", 'scalar("s", p.position, p.time)')
     whole, cut = (
         Reference(write_job(tmp_path, winds, 8, 11, physics, scalars=["s"], cut_to_run=is_cut)).digest
@@ -328,7 +328,7 @@ def test_a_cut_field_keeps_what_a_mean_of_other_times_needs(tmp_path, lag_h):
     assert cut == whole
 
 
-def test_a_file_that_was_not_opened_is_still_an_input(archive):
+def test_a_file_that_is_left_out_is_still_an_input(archive):
     before = (archive.folder / "wind/w70.nc").read_bytes()
     tidewright("reference", archive.job("", 10, 12), "-o", archive.folder / "wind/w70.nc", "--overwrite", expect=2)
     assert (archive.folder / "wind/w70.nc").read_bytes() == before

@@ -5,23 +5,23 @@ import os
 import shutil
 import struct
 import subprocess
-import time
 
 import numpy as np
 import pytest
 import stores
-from harness import BINARY, ROOT, Cluster, Reference, until, write_job
+from harness import ROOT, Cluster, Reference, until, write_job
 from other_formats import write_zarr
 from plain_winds import by_hour, flat, grib_message, job_for, refusal, write_grib
 from test_kept_wind import replace_keeping_time
 from test_odd_answers import answer
 
-LARGE = 257 << 20
+LARGE = 257 << 20  # on a server, it gets no checksums
+HUGE = 2049 << 20  # nor does it in files, unless a node has a copy
 NAMES = {"netcdf": "w.nc", "grib": "w.grib", "zarr": "w.zarr"}
 STAMPS = {"ETag": '"0123456789abcdef"', "Last_Modified": "Wed, 01 Jan 2020 00:00:00 GMT"}
 
 
-def write_wind(folder, source, *, is_large, u=10.0):
+def write_wind(folder, source, *, is_large, u=10.0, size=LARGE):
     """Returns the file that has u. Zeros that nothing reads make a wind large."""
     folder.mkdir(parents=True)
     path = folder / NAMES[source]
@@ -37,8 +37,8 @@ def write_wind(folder, source, *, is_large, u=10.0):
         content = path.read_bytes()
         index = content[-52:] if source == "zarr" else b""  # of a shard, which must stay at its end
         with path.open("r+b") as file:
-            file.truncate(LARGE)
-            file.seek(LARGE)
+            file.truncate(size)
+            file.seek(size)
             file.write(index)
     return path
 
@@ -68,18 +68,14 @@ def job_on(folder, place, source, **field):
 
 
 @contextlib.contextmanager
-def queued(cluster, job, *, is_overtaken=False):
-    """Yields the job's id. No node reads its wind until the block ends, and the job that overtakes it is done."""
+def queued(cluster, job):
+    """Yields the job's id. No node reads its wind until the block ends."""
     endless = write_job(job.parent, time={"end": 100, "step": 1e-5, "record_every": 100}, particles={"count": 20_000})
     earlier = [cluster.submit(endless) for _ in range(8)]
     try:
         job_id = cluster.submit(job)
         assert cluster.status(job_id)["state"] == "queued"
         yield job_id
-        if is_overtaken:
-            later = cluster.submit(job, "--priority=9")
-            cluster("delete", earlier.pop())
-            cluster.wait(later)
     finally:
         for each in earlier:
             cluster("delete", each)
@@ -115,9 +111,9 @@ def swap(how, folder, file, other):
         other.rename(folder / "wind")
 
 
-def lay_out(folder, source):
+def lay_out(folder, source, size=HUGE):
     """A large wind behind a link, and beside it a copy with one other value."""
-    file = write_wind(folder / "wind", source, is_large=True)
+    file = write_wind(folder / "wind", source, is_large=True, size=size)
     (folder / "link").symlink_to("wind")
     edit(copy(folder / "wind", folder / "other") / file.relative_to(folder / "wind"))
     return file
@@ -158,18 +154,8 @@ def test_a_link_that_is_put_back_lets_the_job_go_on(cluster, tmp_path):
     assert cluster.wait(job_id)["digest"] == reference.digest
 
 
-def test_a_large_file_that_was_away_fails_the_job_and_names_the_key_that_lets_it_go_on(cluster, tmp_path):
-    file = write_wind(tmp_path / "wind", "netcdf", is_large=True)
-    reference = Reference(job := job_on(tmp_path, "wind", "netcdf"))
-    with queued(cluster, job) as job_id:
-        checked = cluster.submit(job, '--set=field.pin="bytes"')
-        file.rename(tmp_path / "away").rename(file)
-    assert 'pin = "bytes"' in cluster("wait", job_id, expect=1).stderr
-    assert cluster.wait(checked)["digest"] == reference.digest
-
-
 def test_the_folder_of_a_large_wind_may_gain_files_and_be_away(cluster, tmp_path):
-    folder = write_wind(tmp_path / "wind", "netcdf", is_large=True).parent
+    folder = write_wind(tmp_path / "wind", "netcdf", is_large=True, size=HUGE).parent
     reference = Reference(job := job_on(tmp_path, "wind", "netcdf"))
     with queued(cluster, job) as job_id:
         (folder / "next.nc").touch()
@@ -178,7 +164,7 @@ def test_the_folder_of_a_large_wind_may_gain_files_and_be_away(cluster, tmp_path
     assert cluster.wait(job_id)["digest"] == reference.digest
 
 
-@pytest.mark.parametrize(("is_large", "field"), [(False, {}), (True, {"pin": "bytes"})])
+@pytest.mark.parametrize(("is_large", "field"), [(False, {}), (True, {}), (True, {"pin": "bytes"})])
 @pytest.mark.parametrize("source", ["netcdf", "zarr"])
 def test_checksums_let_a_wind_be_restored_and_linked(cluster, tmp_path, source, is_large, field):
     file = write_wind(tmp_path / "wind", source, is_large=is_large)
@@ -191,7 +177,7 @@ def test_checksums_let_a_wind_be_restored_and_linked(cluster, tmp_path, source, 
 
 
 def test_a_done_job_is_repaired_from_a_large_wind_that_was_restored(start_cluster, tmp_path):
-    file, cluster = write_wind(tmp_path / "wind", "netcdf", is_large=True), start_cluster(2)
+    file, cluster = write_wind(tmp_path / "wind", "netcdf", is_large=True, size=HUGE), start_cluster(2)
     records = cluster.read(job_id := cluster.trace(job_on(tmp_path, "wind", "netcdf")))
     cluster.down()
     copy(file, tmp_path / "kept").rename(file)
@@ -199,67 +185,6 @@ def test_a_done_job_is_repaired_from_a_large_wind_that_was_restored(start_cluste
         path.unlink()
     cluster.up().wait(job_id)
     assert cluster.read(job_id) == records
-
-
-@pytest.fixture
-def on_copies(tmp_path):
-    """Starts a cluster whose nodes see the folder "copy" in place of "shared"."""
-    private = ["unshare", "--mount"] + ["--map-root-user"] * (os.geteuid() != 0)
-    if subprocess.run([*private, "mount", "--bind", tmp_path, tmp_path], check=False).returncode:
-        pytest.skip("it needs a mount namespace")
-    cluster = Cluster(tmp_path / "cluster")
-
-    def start():
-        script = 'mount --bind copy shared && exec "$0" up --dir cluster --nodes 2 --threads 1 --cache-disk 64MiB'
-        subprocess.run([*private, "sh", "-c", script, BINARY], cwd=tmp_path, check=True)
-        return cluster
-
-    yield start
-    if cluster.file.exists():
-        cluster.down()
-
-
-@pytest.mark.parametrize(
-    ("how", "source"), [("edit", "netcdf"), ("rename", "zarr"), ("link", "netcdf"), ("folder", "zarr")]
-)
-def test_a_copy_serves_if_it_was_made_beforehand_and_left_alone(on_copies, tmp_path, how, source):
-    shared, own = tmp_path / "shared", tmp_path / "copy"
-    file = own / lay_out(shared, source).relative_to(shared)
-    copy(shared, own)
-    cluster, reference = on_copies(), Reference(job := job_on(tmp_path, "shared/link", source))
-    with queued(cluster, job) as job_id:
-        for folder in own, own / "wind":
-            (folder / "README").touch()
-    assert cluster.wait(job_id)["digest"] == reference.digest
-
-    # To a later job it is a copy like any other, and what that one reads lies in the nodes' caches.
-    with queued(cluster, job, is_overtaken=True) as job_id:
-        swap(how, own, file, own / "other")
-    assert_noticed(cluster, job_id)
-    assert_noticed(cluster, cluster.submit(job, '--set=field.pin="bytes"'))
-
-
-def test_a_copy_of_a_wind_on_the_network_shares_no_slabs_with_a_later_job(on_copies, tmp_path):
-    shared, own, library = tmp_path / "shared", tmp_path / "copy", tmp_path / "nfs.so"
-    file = own / lay_out(shared, "netcdf").relative_to(shared)
-    copy(shared, own)
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, ROOT / "tests/system/nfs.c"], check=True)
-    cluster, job = on_copies(), job_on(tmp_path, "shared/link", "netcdf")
-
-    def submit(*options):
-        return cluster("submit", job, "--set=time.runtime=1200", *options, env={"LD_PRELOAD": str(library)})
-
-    endless = write_job(tmp_path, time={"end": 100, "step": 1e-5, "record_every": 100}, particles={"count": 20_000})
-    earlier = [cluster.submit(endless) for _ in range(8)]
-    job_id = submit().stdout.strip()
-    edit(file)
-    later = submit("--priority=9", "--set=time.step=2e-6", "--set=time.record_every=600").stdout.strip()
-    cluster("delete", earlier.pop())
-    until(lambda: cluster.status(later)["state"] == "running", "the later job runs")
-    time.sleep(4)  # for it to load its slabs
-    for each in earlier:
-        cluster("delete", each)
-    assert_noticed(cluster, job_id)
 
 
 @pytest.fixture

@@ -58,7 +58,6 @@ struct Request {
   std::vector<std::string> time_coordinate;  // none, the valid times, or a forecast's start and its step
   std::optional<double> longest_interval;    // in seconds; without it, the run's snapshots must be even
   bool members_by_place = false;             // whatever their numbers or labels
-  bool is_cut_to_run = false;                // the field has no snapshots but those round the run
   bool scans_all = false;                    // nothing is presumed of a GRIB file: see grib/likeness.hpp
 
   std::optional<double> fastest;  // in m/s; overrules the usual bound on the wind

@@ -277,7 +277,6 @@ Result<> Likeness::label_all(platform::Objects& objects, const platform::Object&
     if (!presumption.holds_for(objects, file)) continue;
     // No node opens a file that has nothing of the job's, so none would find out if it had.
     if (!(*model)->has_wanted_fields) break;
-    has_presumed_ = true;
     return presumption.give(take);
   }
   return scan_only();

@@ -47,7 +47,6 @@ class Likeness {
   // As the free function. A presumed field has no ranges, and its header only serves to find its grid. A
   // field that is looked for and has a single level is never presumed, since its values may be sampled.
   Result<> label_all(platform::Objects& objects, const platform::Object& file, const TakeLabelled& take);
-  bool has_presumed() const { return has_presumed_; }
 
  private:
   struct Model;
@@ -61,7 +60,7 @@ class Likeness {
   const std::size_t files_;
   IndexFinder indexes_;
   Recent<std::array<std::uint64_t, 3>, Model> models_;
-  std::atomic<bool> has_scanned_ = false, has_worthy_file_ = false, has_presumed_ = false;
+  std::atomic<bool> has_scanned_ = false, has_worthy_file_ = false;
 };
 
 }  // namespace tidewright::dataset::grib

@@ -226,11 +226,33 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
     pin.first_[needed.dimension] = needed.first;
     pin.count_[needed.dimension] = needed.last - needed.first + 1;
   }
-  const std::uint64_t count = values_in(pin.count_);
+  TW_TRY(pin.note_all(objects, grid, needed));
+  return pin;
+}
+
+Result<Pin> Pin::renewed(platform::Objects& objects, const ObjectGrid& grid, const Needed& needed) const {
+  Pin pin;
+  pin.metadata_hash_ = metadata_hash_, pin.first_ = first_, pin.count_ = count_;
+  Pin afterwards = pin;
+  Result<std::uint64_t> found = pin.note_all(objects, grid, needed);
+  // A server holds each read to the object's stamp, but an edit of a file may keep that.
+  if (found && *found == as_found_ && !platform::is_url(grid.folder))
+    found = afterwards.note_all(objects, grid, {.pin_bytes_max = needed.pin_bytes_max});
+  TW_TRY(found);
+  if (*found != as_found_)
+    return failure(grid.folder + " has changed while it was read; try again once the store is final");
+  return pin;
+}
+
+Result<std::uint64_t> Pin::note_all(platform::Objects& objects, const ObjectGrid& grid,
+                                    const Needed& needed) {
+  const std::uint64_t count = values_in(count_);
   if (count > objects_max)
     return bad_input(
         fmt::format("{}: the run needs over {} chunks; write it with shards", grid.folder, objects_max));
   Found largest;
+  std::uint64_t as_found = 0;
+  bool lacks_checksums = false;
   const bool is_url = platform::is_url(grid.folder), pins_bytes = needed.checksummed_bytes_max == UINT64_MAX;
   const std::uint64_t for_bytes = pins_bytes ? checksum_bytes
                                   : needed.wants_samples && !platform::is_in_bucket(grid.folder)
@@ -239,34 +261,38 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   const std::uint64_t for_edition = platform::is_in_bucket(grid.folder) ? 0 : edition_bytes;
   if (count * (exact_bytes + for_edition + for_bytes) > needed.pin_bytes_max) {
     const std::uint64_t each_takes = group_bytes + for_bytes + (is_url ? 0 : for_edition);
-    pin.group_size_ = std::min(
-        divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / each_takes, 1)), group_size_max);
+    group_size_ = std::min(divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / each_takes, 1)),
+                           group_size_max);
   }
 
-  const std::uint64_t each = std::max<std::uint64_t>(pin.group_size_, 1),
-                      batch = objects_at_once / each * each;
+  const std::uint64_t each = std::max<std::uint64_t>(group_size_, 1), batch = objects_at_once / each * each;
   for (std::uint64_t first = 0; first < count; first += batch) {
-    Result<Group> found = pin.look_up(objects, grid, first, std::min(batch, count - first));
+    Result<Group> found = look_up(objects, grid, first, std::min(batch, count - first));
     TW_TRY(found);
     const std::vector<platform::Object*> present = present_in(*found);
-    std::uint64_t cost = 0;
-    for (const platform::Object* object : present) cost += cost_of_reading(*object);
+    std::uint64_t bytes = 0;
+    for (const platform::Object* object : present) bytes += object->bytes;
+    bytes_ = bytes_.value_or(0) + bytes;
+    for (const Found& object : *found)
+      as_found = object ? hash_of(object->bytes, object->stamp, as_found ^ (is_url ? 0 : object->edition))
+                        : hash_of(UINT64_MAX, 0, as_found);
     const auto share_of = [&](std::uint64_t all) { return all * found->size() / count; };
     // A node takes a group's checksums anew, so there each object is one block.
-    if (pins_bytes || cost <= share_of(needed.checksummed_bytes_max))
-      TW_TRY(add_checksums(objects, present, pin.group_size_ == 0 ? share_of(needed.checksums_max) : 0));
+    const bool gets_checksums = pins_bytes || bytes <= share_of(needed.checksummed_bytes_max);
+    lacks_checksums |= !gets_checksums;
+    if (gets_checksums)
+      TW_TRY(add_checksums(objects, present, group_size_ == 0 ? share_of(needed.checksums_max) : 0));
     else if (needed.wants_samples)
-      TW_TRY(add_samples(objects, to_sample(*found, pin.group_size_)));
+      TW_TRY(add_samples(objects, to_sample(*found, group_size_)));
     for (std::size_t i = 0; i < found->size(); ++i) {
       const Found& object = (*found)[i];
-      if (pin.group_size_ == 0)
-        pin.note_exactly(first + i, object);
+      if (group_size_ == 0)
+        note_exactly(first + i, object);
       else if (i % each == 0)
-        pin.note_group(std::span(*found).subspan(i, std::min(each, found->size() - i)), is_url);
+        note_group(std::span(*found).subspan(i, std::min(each, found->size() - i)), is_url);
       if (object && (!largest || object->bytes > largest->bytes)) largest = object;
-      if (object) pin.newest_ = std::max(pin.newest_, object->stamp);
-      pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_ ^ object->edition)
-                         : hash_of(0, 0, pin.hash_);
+      if (object) newest_ = std::max(newest_, object->stamp);
+      hash_ = object ? hash_of(object->bytes, object->stamp, hash_ ^ object->edition) : hash_of(0, 0, hash_);
     }
   }
   // Old nested stores do not say that they are, and would be all fill values.
@@ -274,7 +300,7 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
     Storage nested = grid.storage;
     nested.key_separator = '/';
     for (std::uint64_t number = 0; number < count; number += divide_up(count, std::uint64_t{16})) {
-      const Result<Found> chunk = objects.stat(pin.path_of({grid.folder, nested, grid.places}, number));
+      const Result<Found> chunk = objects.stat(path_of({grid.folder, nested, grid.places}, number));
       TW_TRY(chunk);
       if (*chunk)
         return bad_input(grid.folder +
@@ -284,7 +310,8 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   // A server that ignores ranges serves only small objects, and no node would ever read this one.
   if (std::byte first{}; largest && platform::is_url(grid.folder) && largest->bytes > 64 * MiB)
     TW_TRY(objects.read(*largest, 0, {&first, 1}));
-  return pin;
+  if (lacks_checksums) as_found_ = as_found;
+  return as_found;
 }
 
 void Pin::note_exactly(std::uint64_t number, const Found& found) {

@@ -26,7 +26,11 @@ class Pin {
   // `needed` counts objects along its dimension. A large array is pinned only there.
   static Result<Pin> make(platform::Objects& objects, const ObjectGrid& grid, Needed needed,
                           std::uint64_t metadata_hash);
+  // Of the same objects, with the checksums that `needed` allows. It fails if any has changed.
+  Result<Pin> renewed(platform::Objects& objects, const ObjectGrid& grid, const Needed& needed) const;
 
+  std::uint64_t bytes() const { return bytes_.value_or(0); }  // of its objects
+  bool has_checksums() const { return !as_found_; }           // for all of them
   std::uint64_t metadata_hash() const { return metadata_hash_; }
   // Nothing if it was never written. `unavailable` if it or another of its group has gone, and `failure` if
   // one has changed. Safe on any thread.
@@ -52,6 +56,8 @@ class Pin {
     visit(104, checksums_);
     visit(105, checksums_of_groups_);
     visit(106, editions_of_groups_);
+    visit(107, bytes_);
+    visit(108, as_found_);
   }
 
  private:
@@ -62,6 +68,8 @@ class Pin {
   // listing has the summary that is `expected`.
   Result<Group> look_up(platform::Objects& objects, const ObjectGrid& grid, std::uint64_t first,
                         std::uint64_t count, std::optional<std::uint64_t> expected = {}) const;
+  // Notes every object in the box. Returns a hash of them as they were found.
+  Result<std::uint64_t> note_all(platform::Objects& objects, const ObjectGrid& grid, const Needed& needed);
   std::string path_of(const ObjectGrid& grid, std::uint64_t number) const;
   void note_exactly(std::uint64_t number, const Found& found);
   void note_group(std::span<const Found> group, bool is_url);
@@ -83,6 +91,9 @@ class Pin {
   std::vector<std::uint64_t> groups_;  // a hash of its objects, and in the lowest bits how many are absent
   std::int64_t newest_ = 0;            // of the stamps. A file that is written later is newer
   std::uint64_t hash_ = 0;             // of all that was found, so that a changed store is another dataset
+  // Only `submit` uses these two, so older jobs may lack them.
+  std::optional<std::uint64_t> bytes_;
+  std::optional<std::uint64_t> as_found_;  // what note_all() returned, unless all objects have checksums
 
   std::shared_ptr<Recent<std::uint64_t, Group>> checked_ =
       std::make_shared<Recent<std::uint64_t, Group>>(checked_bytes_max);

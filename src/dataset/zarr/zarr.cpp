@@ -59,6 +59,7 @@ class Store final : public Container {
 
   Result<Bytes> pin(platform::Objects& objects, const Array& array, const Needed& records) const override {
     const Stored& stored = stored_[index_of(array)];
+    if (stored.pin) return stored.pin->renewed(objects, grid_of(array), records).map(schema::encode<Pin>);
     Needed needed = records;
     if (const int d = needed.dimension; d >= 0)
       for (std::uint64_t* record : {&needed.first, &needed.last})

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "dataset/dataset.hpp"
-#include "platform/real/objects/copies.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -113,22 +112,22 @@ TEST(Identity, ChangesWithAStampAndNotWithOtherMembers) {
   EXPECT_NE(identity_of(field), identity_of(touched));
 }
 
-// This machine's copy may have changed between two submits, though the original has not.
-TEST(Identity, JobsShareSlabsOfACopyOnlyIfTheyHaveEqualChecksums) {
+// Without checksums a node reads only the very file that `submit` saw, which its edition names.
+TEST(Identity, JobsShareSlabsOnlyIfTheyHaveEqualEditionsAndChecksums) {
   const Shape shape{3, 2, 4, 5, 6};
-  const auto slab_of = [&](std::int64_t submitted, std::uint64_t file_system, Bytes checksums = {}) {
+  const auto slab_of = [&](std::int64_t submitted, std::uint32_t edition, Bytes checksums = {}) {
     field::Description field = field_of(shape, layout_of(shape, shape, Access::whole));
-    field.files.files[0].object.sighting = {submitted, file_system};
+    field.files.files[0].object.sighting = {submitted, 1};
+    field.files.files[0].object.edition = edition;
     field.files.files[0].object.checksums = platform::Checksums(std::move(checksums));
     return identity_of(field, {0});
   };
-  const std::uint64_t here = platform::file_system_of("/proc"), elsewhere = ~here;
   const Bytes sums(4, std::byte{1}), others(4, std::byte{2});
-  EXPECT_EQ(slab_of(1, here), slab_of(2, here));
-  EXPECT_NE(slab_of(1, elsewhere), slab_of(2, elsewhere));
-  EXPECT_EQ(slab_of(1, elsewhere, sums), slab_of(2, elsewhere, sums));
-  EXPECT_NE(slab_of(1, here, sums), slab_of(1, here, others));
-  EXPECT_NE(slab_of(1, here, sums), slab_of(1, here));
+  EXPECT_EQ(slab_of(1, 7), slab_of(2, 7));
+  EXPECT_NE(slab_of(1, 7), slab_of(1, 8));
+  EXPECT_EQ(slab_of(1, 0, sums), slab_of(2, 0, sums));
+  EXPECT_NE(slab_of(1, 0, sums), slab_of(1, 0, others));
+  EXPECT_NE(slab_of(1, 0, sums), slab_of(1, 0));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <utility>
@@ -15,8 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t second_ns = 1'000'000'000;
-constexpr int links_max = 40;
-constexpr std::size_t first_copies_max = 1 << 16;
 
 // NFS, Lustre, GPFS, BeeGFS, Ceph and PanFS: every machine sees the same inodes.
 constexpr std::array<std::uint32_t, 6> network_types{0x6969,     0x0bd00bd0, 0x47504653,
@@ -28,11 +27,16 @@ constexpr std::array<std::uint32_t, 6> forgetful_types{0x65735546, 0xff534d42, 0
 // The upper half of a file system's number is that of its machine, or 0 on the network.
 constexpr std::uint64_t machine_mask = ~std::uint64_t{UINT32_MAX};
 
+std::string boot_id() {
+  std::string text;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  return text;
+}
+
 // Containers count as machines, since they may have different folders under one name. 0 if it is unknown.
 std::uint64_t this_machine() {
   static const std::uint64_t number = []() -> std::uint64_t {
-    std::string text;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    std::string text = boot_id();
     std::error_code error;
     const fs::path mounts = fs::read_symlink("/proc/self/ns/mnt", error);
     if (text.empty() || error) return 0;
@@ -42,28 +46,10 @@ std::uint64_t this_machine() {
   return number;
 }
 
-std::optional<std::string> swapped_on(const fs::path& path, std::int64_t time, int& links) {
-  fs::path reached;
-  for (const fs::path& name : path) {
-    const fs::path folder = reached;
-    reached /= name;
-    struct stat entry {};
-    struct stat above {};
-    if (name == "." || name == ".." || ::lstat(reached.c_str(), &entry) != 0 ||
-        ::stat(folder.c_str(), &above) != 0)
-      continue;
-    // The links of /proc have no size, and the time at which they were first looked at.
-    const bool is_link = S_ISLNK(entry.st_mode) && entry.st_size > 0;
-    // A new entry gives a folder a new ctime too, but with the same mtime.
-    const bool is_renamed =
-        S_ISDIR(entry.st_mode) && entry.st_dev == above.st_dev &&
-        (entry.st_ctim.tv_sec != entry.st_mtim.tv_sec || entry.st_ctim.tv_nsec != entry.st_mtim.tv_nsec);
-    if ((is_link || is_renamed) && is_touched_since(entry, time) && is_touched_since(above, time))
-      return reached;
-    if (std::error_code error; is_link && ++links <= links_max)
-      if (auto swapped = swapped_on(folder / fs::read_symlink(reached, error), time, links)) return swapped;
-  }
-  return std::nullopt;
+// 0 if it is unknown.
+std::uint32_t type_of_file_system(const std::string& path) {
+  struct statfs system {};
+  return ::statfs(path.c_str(), &system) == 0 ? static_cast<std::uint32_t>(system.f_type) : 0;
 }
 
 }  // namespace
@@ -71,9 +57,8 @@ std::optional<std::string> swapped_on(const fs::path& path, std::int64_t time, i
 std::uint64_t file_system_of(const std::string& path) {
   std::error_code error;
   fs::path folder = fs::canonical(path, error);
-  struct statfs system {};
-  if (error || ::statfs(folder.c_str(), &system) != 0) return 0;
-  const auto type = static_cast<std::uint32_t>(system.f_type);
+  const std::uint32_t type = error ? 0 : type_of_file_system(folder);
+  if (type == 0) return 0;
   const bool is_network = std::ranges::count(network_types, type) > 0;
   if ((!is_network && this_machine() == 0) || std::ranges::count(forgetful_types, type) > 0) return 0;
 
@@ -94,30 +79,32 @@ std::uint64_t file_system_of(const std::string& path) {
   return (is_network ? 0 : this_machine()) | (XXH3_64bits(marks, sizeof marks) & ~machine_mask) | 1;
 }
 
-bool is_elsewhere(const Sighting& sighting) {
-  const std::uint64_t machine = sighting.file_system & machine_mask;
-  // Even if it was on the network, this machine may have a copy under the same name.
-  return machine == 0 || machine != this_machine();
+bool keeps_inodes(const std::string& path) {
+  return std::ranges::count(forgetful_types, type_of_file_system(path)) == 0;
+}
+
+std::uint32_t edition_of(const struct stat& status, bool with_inode) {
+  const std::int64_t marks[] = {with_inode ? static_cast<std::int64_t>(status.st_ino) : 0,
+                                status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  return static_cast<std::uint32_t>(XXH3_64bits(marks, sizeof marks));
+}
+
+std::uint64_t identity_of_file(const std::string& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return 0;
+  const std::uint32_t type = type_of_file_system(path);
+  const bool is_forgetful = std::ranges::count(forgetful_types, type) > 0;
+  // Cloned disks have equal inodes and ctimes, so a file on a local disk is known by its machine and disk
+  // too.
+  const bool is_local = !is_forgetful && std::ranges::count(network_types, type) == 0;
+  const std::string disk = is_local ? boot_id() + std::to_string(status.st_dev) : "";
+  return XXH3_64bits_withSeed(disk.data(), disk.size(), edition_of(status, !is_forgetful)) | 1;
 }
 
 bool is_touched_since(const struct stat& status, std::int64_t time) {
   const timespec& ctime = status.st_ctim;
   // Some file systems keep only whole seconds.
   return ctime.tv_sec * second_ns + (ctime.tv_nsec == 0 ? second_ns : ctime.tv_nsec) >= time;
-}
-
-std::optional<std::string> swapped_since(const std::string& path, std::int64_t time) {
-  int links = 0;
-  return swapped_on(path, time, links);
-}
-
-bool FirstCopies::admits(const Object& pinned, const struct stat& status) {
-  const std::int64_t ctime = status.st_ctim.tv_sec * second_ns + status.st_ctim.tv_nsec;
-  const std::uint64_t key =
-      XXH3_64bits_withSeed(pinned.path.data(), pinned.path.size(), pinned.sighting.value_or(Sighting()).time);
-  const std::lock_guard lock(mutex_);
-  if (ctimes_.size() == first_copies_max) ctimes_.clear();
-  return ctimes_.try_emplace(key, ctime).first->second == ctime;
 }
 
 }  // namespace tidewright::platform

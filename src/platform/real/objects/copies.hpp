@@ -1,16 +1,12 @@
-// What a machine can know of a file that has the pinned size and time, but another inode or ctime.
+// Tells the very file that `submit` saw from a copy of it, and from what it has since become.
 //
-// On the file system that `submit` saw, it has been changed or replaced, whatever the clocks say. On any
-// other it is a copy. Nobody can set a ctime back, so the copy was made beforehand if the ctimes of the file,
-// and of the links and renamed folders that lead to it, are earlier than `submit`.
+// Only checksums vouch for a copy's bytes. Without them a node reads a file only while it has the inode and
+// ctime that `submit` saw, which no copy or edit can keep.
 #pragma once
 
 #include <sys/stat.h>
 
-#include <mutex>
-#include <optional>
 #include <string>
-#include <unordered_map>
 
 #include "platform/objects.hpp"
 
@@ -20,24 +16,16 @@ namespace tidewright::platform {
 // 0 if it is unknown, or if its inodes may change by themselves.
 std::uint64_t file_system_of(const std::string& path);
 
-// Whether `submit` saw no disk of this machine, so that this one may read a copy. It asks no file system.
-bool is_elsewhere(const Sighting& sighting);
+// False on the file systems whose inodes may change by themselves. There a file is known by its ctime alone.
+bool keeps_inodes(const std::string& path);
+
+// For Object::edition.
+std::uint32_t edition_of(const struct stat& status, bool with_inode);
+
+// As Objects::identity_of().
+std::uint64_t identity_of_file(const std::string& path);
 
 // Whether its ctime may be `time` or later.
 bool is_touched_since(const struct stat& status, std::int64_t time);
-
-// A link or folder on the way to the file that has been put there since `time`.
-std::optional<std::string> swapped_since(const std::string& path, std::int64_t time);
-
-// A clock that lags makes a late change look early. So a job keeps to the copy that it first read here.
-class FirstCopies {
- public:
-  // Whether this is that copy. The object has a sighting. Safe on any thread.
-  bool admits(const Object& pinned, const struct stat& status);
-
- private:
-  std::mutex mutex_;
-  std::unordered_map<std::uint64_t, std::int64_t> ctimes_;  // by path and sighting
-};
 
 }  // namespace tidewright::platform

@@ -31,6 +31,7 @@ class DiskCache final : public Objects {
   }
   Result<std::size_t> read_through_cache(const Object& object, std::uint64_t offset, std::span<std::byte> to,
                                          std::int64_t pass) override;
+  std::uint64_t identity_of(const std::string& path) override { return source_->identity_of(path); }
   void distrust(const Object& object) override;
 
  private:

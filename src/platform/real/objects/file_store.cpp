@@ -5,7 +5,6 @@
 #include <fnmatch.h>
 #include <sys/stat.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <thread>
@@ -27,13 +26,9 @@ bool same_time(std::int64_t a_ns, std::int64_t b_ns) {
   return a_ns == b_ns || a_ns == b_ns - b_ns % second_ns || b_ns == a_ns - a_ns % second_ns;
 }
 
-Object object_of(const std::string& path, const struct stat& status) {
-  // No copy can keep these.
-  const std::int64_t marks[] = {static_cast<std::int64_t>(status.st_ino), status.st_ctim.tv_sec,
-                                status.st_ctim.tv_nsec};
+Object object_of(const std::string& path, const struct stat& status, bool with_inode) {
   return {path, static_cast<std::uint64_t>(status.st_size),
-          status.st_mtim.tv_sec * second_ns + status.st_mtim.tv_nsec,
-          static_cast<std::uint32_t>(XXH3_64bits(marks, sizeof marks))};
+          status.st_mtim.tv_sec * second_ns + status.st_mtim.tv_nsec, edition_of(status, with_inode)};
 }
 
 // Of a path that does not exist.
@@ -116,7 +111,7 @@ Result<std::optional<Object>> FileStore::stat(const std::string& path) {
   // Where ctimes are whole seconds, a further change within this one would leave no trace.
   if (status.st_ctim.tv_nsec == 0 && status.st_ctim.tv_sec == std::time(nullptr))
     std::this_thread::sleep_for(std::chrono::seconds(1));
-  return object_of(path, status);
+  return object_of(path, status, keeps_inodes(path));
 }
 
 Result<Globbed> FileStore::glob(const std::string& pattern) { return match_alternatives(pattern, match); }
@@ -164,7 +159,7 @@ Result<std::uint32_t> FileStore::check(const Object& pinned, int descriptor) {
   struct stat status {};
   if (::fstat(descriptor, &status) != 0) return unreadable(pinned.path);
   if (!S_ISREG(status.st_mode)) return unavailable(pinned.path + " cannot be read: it is not a file");
-  const Object found = object_of(pinned.path, status);
+  const Object found = object_of(pinned.path, status, true);
   if (found.bytes != pinned.bytes || !same_time(found.stamp, pinned.stamp)) {
     TW_TRY(restorations_.wait_for(pinned, found));
     return failure(fmt::format(
@@ -172,6 +167,7 @@ Result<std::uint32_t> FileStore::check(const Object& pinned, int descriptor) {
         pinned.path, found.bytes == pinned.bytes ? "modification time" : "size"));
   }
   if (found.edition == pinned.edition || (!pinned.sample && !pinned.sighting)) return found.edition;
+  if (edition_of(status, false) == pinned.edition) return pinned.edition;  // see keeps_inodes()
 
   const auto read = [&](std::uint64_t offset, std::span<std::byte> to) -> Result<> {
     const ssize_t got = ::pread(descriptor, to.data(), to.size(), static_cast<off_t>(offset));
@@ -191,38 +187,23 @@ Result<> FileStore::check_history(const Object& pinned, const struct stat& statu
   const auto [time, file_system] = *pinned.sighting;
   const bool is_touched = is_touched_since(status, time);
   if (pinned.checksums) {
-    // It is small, so a change fails the job wherever in the file it lies.
+    // A change since `submit` fails the job wherever in the file it lies.
     Object plain = pinned;
     plain.sighting.reset();
     return is_touched ? check_all(*this, plain) : Result<>();
   }
 
-  constexpr std::string_view remedy =
-      R"(submit again, with [field] pin = "bytes" if the files may be restored, moved or copied meanwhile)";
-  const bool is_original_gone = file_system != 0 && file_system == file_system_of(pinned.path);
-  if (is_touched && is_original_gone)
+  if (is_touched && file_system != 0 && file_system == file_system_of(pinned.path))
     return failure(fmt::format(
         "{} has changed since the job was submitted, or has been restored, moved, linked or given other "
-        "permissions (its ctime differs), and the wind is too large to compare; {}",
-        pinned.path, remedy));
-  // The rest can be undone, or holds for this machine alone.
-  if (const std::optional<std::string> swapped = swapped_since(pinned.path, time))
-    return unavailable(
-        fmt::format("{} cannot be read: {} has changed since the job was submitted, and may lead to another "
-                    "file; put the "
-                    "old one back, or {}",
-                    pinned.path, *swapped, remedy));
-  if (is_original_gone)
-    return unavailable(fmt::format(
-        "{} cannot be read: it, or a chunk beside it, has changed since the job was submitted (its inode or "
-        "ctime differs); put the old one back, or {}",
-        pinned.path, remedy));
-  if (is_touched || !first_copies_.admits(pinned, status))
-    return unavailable(fmt::format(
-        "{} cannot be read: this machine's copy has changed since the job was submitted, or was made since, "
-        "and the wind is too large to compare; stop this node, or {}",
-        pinned.path, remedy));
-  return {};
+        "permissions (its ctime differs), and the wind is too large to compare; submit again, with [field] "
+        R"(pin = "bytes" if that may happen again)",
+        pinned.path));
+  // This can be undone, or holds for this machine alone.
+  return unavailable(fmt::format(
+      "{} cannot be read: it, or a chunk beside it, has changed since the job was submitted, or is a copy on "
+      "a node that `submit` did not meet (its inode or ctime differs); put the old one back, or submit again",
+      pinned.path));
 }
 
 }  // namespace tidewright::platform

@@ -20,6 +20,7 @@ class FileStore final : public Objects {
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
   Result<Object> as_it_is_here(const Object& object) override;
   std::optional<Sighting> sight(const std::string& path) override;
+  std::uint64_t identity_of(const std::string& path) override { return identity_of_file(path); }
 
  private:
   // Returns the file's edition, if it may be read as the pinned one.
@@ -28,7 +29,6 @@ class FileStore final : public Objects {
 
   Restorations restorations_;
   Editions editions_;
-  FirstCopies first_copies_;
 };
 
 }  // namespace tidewright::platform

@@ -37,6 +37,7 @@ class AllStores final : public Objects {
     return store_of(object.path).as_it_is_here(object);
   }
   std::optional<Sighting> sight(const std::string& path) override { return store_of(path).sight(path); }
+  std::uint64_t identity_of(const std::string& path) override { return store_of(path).identity_of(path); }
 
  private:
   Objects& store_of(const std::string& path) { return is_url(path) ? static_cast<Objects&>(web_) : files_; }

@@ -76,6 +76,7 @@ class Unsealing final : public Objects {
     return store_->read(plain, offset, to);
   }
   Result<Object> as_it_is_here(const Object& object) override { return store_->as_it_is_here(object); }
+  std::uint64_t identity_of(const std::string& path) override { return store_->identity_of(path); }
 
  private:
   const std::unique_ptr<Objects> store_;

@@ -1,0 +1,38 @@
+# Checking copies of a wind
+
+## The problem
+
+0.16.0 took checksums of up to 256 MiB. Beyond that, any copy that was older than `submit` passed on a sample, and one that differed gave a verified job with 1,448 of 5,000 ends wrong
+([noted-02](bugs/bug-noted-02-a-differing-copy-is-traced.md)). The original, meanwhile, failed the job for a mere `chmod` ([large-wind-moved](bugs/bug-large-wind-moved-a-file-that-is-put-back-fails-a-job.md)).
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Checksums for all files | It ends both bugs. But `submit` would read terabytes from Lustre, for nothing. |
+| Nodes compare what they read with each other | Mostly one node reads each slab, and copies may all differ from what `submit` saw. |
+| Guess from the type of `submit`'s file system | It misses copies on local disks under the name of a network folder, and charges containers on one machine. |
+| **`submit` asks each node whether it has the very same files, and takes checksums if not** | Chosen. |
+
+The question has one file of each folder, and at most 256. A file is the same if it has the same inode and ctime, and on a local disk the same boot and device, since cloned machines share the first two.
+
+Safety does not rest on the answer. Without checksums a node reads only a file with the inode and ctime that `submit` saw. So a node that was silent, or came later, leaves the reading to others, or pauses the job.
+That deleted the rules for early copies, swapped links and folders, first copies, and shared editions. Concurrent jobs on a network file system share slabs again.
+FUSE, CIFS and FAT may renumber inodes, so there the ctime alone counts.
+
+The checksums are added after the fingerprint, which therefore does not depend on the cluster. `reference` and `describe` take none beyond 256 MiB.
+
+## A file that is moved and put back
+
+Take a file whose bytes nobody has read. One user moves it away and back. Another first edits a value and restores the time. Both leave the same inode, size, times, folder and sample.
+So whatever lets the first job go on traces the second on changed bytes, unless the bytes were read beforehand. We considered taking a new mode, link count or folder time as the ctime's excuse, but `cp -p` onto a file leaves those too.
+
+`submit` therefore reads files of up to 2 GiB whether or not there are copies, which is a cost to jobs that have none. Beyond that, such a move still fails the job, unless it has checksums.
+
+## Wrong guess
+
+That checksums make the time of `submit` needless. An existing test edits a byte that no particle reads, and wants the job to fail. So a file that was touched since is still compared whole, once on each node.
+
+## Left
+
+A cloned machine that joins after `submit` has the original's inodes and ctimes, and passes for it. Real network file systems were not tried.
