@@ -79,6 +79,10 @@ Result<> export_job(const Options& options) {
     TW_TRY(keep_where(*options.where, *results, options.partial, *selection).map([&](std::string source) {
       condition = std::move(source);
     }));
+    if (results->complete() && results->has_met_prefixes())
+      fmt::print(
+          stderr,
+          "tidewright: warning: results are lost, so --where met only prefixes of some trajectories\n");
   }
 
   exports::Request request{.out = options.out,
@@ -90,10 +94,11 @@ Result<> export_job(const Options& options) {
   if (selection->is_all_of(results->job())) request.digest = results->status().digest;
   if (options.partial && results->complete()) {
     request.on_losses = [&](std::uint64_t prefixes) {
-      fmt::print(stderr,
-                 "tidewright: results are lost, so the export is partial: {} of {} trajectories are cut "
-                 "short or empty\n",
-                 prefixes, request.range.size());
+      fmt::print(
+          stderr,
+          "tidewright: warning: results are lost, so the export is partial: {} of {} trajectories are cut "
+          "short or empty\n",
+          prefixes, request.range.size());
     };
   }
   const job::TrackSource source = results->selected(*selection, {.survivors = options.partial});

@@ -69,10 +69,11 @@ Result<control::Locations> Results::locate(std::uint32_t first_shard, std::uint3
       return found;
     }
     if (connection.clock().now() - began > holders_awaited_for) {
-      return unavailable(fmt::format(
-          "the node at {} may have more of job {}, but keeps restarting or is still checking its disk: try "
-          "again later, or stop it for two minutes to do without",
-          found->checking.begin()->second.address, control::job_id_text(status_.id)));
+      return unavailable(
+          fmt::format("the node at {} may have more of job {}, but keeps restarting, is behind, or is still "
+                      "checking its disk: try "
+                      "again later, or stop it for two minutes to do without",
+                      found->checking.begin()->second.address, control::job_id_text(status_.id)));
     }
     connection.run_until([] { return false; }, located_again_after);
   }

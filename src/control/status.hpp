@@ -191,7 +191,7 @@ struct Locations {
   // names them with the seeds; and the latter too if they may have chunks of a job that has been stopped.
   std::map<NodeId, membership::Member> deeds, checking;
   bool may_be_done = false;    // in a node's own answer: its deed has the job's end
-  bool may_have_more = false;  // than its mark says, on disks that are out of sight
+  bool may_have_more = false;  // than its mark says, on nodes that are behind, or disks out of sight
   bool is_hearsay = false;     // a client has gathered it from the nodes that answered
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.

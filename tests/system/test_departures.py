@@ -97,7 +97,8 @@ def test_a_loss_beyond_repair_is_counted_and_what_survives_is_exported(start_clu
     cut = rest.status.values == 0
     assert 0 < cut.sum() < 1200
     assert rest.tidewright_complete == 0
-    assert f"{cut.sum()} of 1200 trajectories" in told
+    assert f"{cut.sum()} of 1200 trajectories" in told and told.startswith("tidewright: warning: ")
+    assert "warning: results are lost, so --where" in export("where.nc", "--where", "True")[1]
     assert figures["cluster_chunks_missing"] == status["chunks_missing"] == cut.sum() // 100 * 4
     np.testing.assert_array_equal(rest.lon[~cut], whole.lon[~cut])
     np.testing.assert_array_equal(rest.lon, whole.lon.where(rest.lon.notnull()))

@@ -36,7 +36,13 @@ Locations Desk::locate_chunks(const Supervisor& job, const ask::Locate& question
   const Census census = nodes_.census();
   Locations locations = job.catalog().locate(question.first_shard, question.end_shard, census.view);
   if (!is_stopped(job.state())) return locations;
-  locations.may_have_more = departures_.may_have_more(job);
+  // The mark has only what nodes have told, and their news may be queued behind that of other jobs.
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    const NodeFacts& facts = census.nodes[node];
+    if (census.view.alive(node) && facts.status.ready && facts.as_of < job.open_at())
+      locations.checking[node] = census.view.members[node];
+  }
+  locations.may_have_more = !locations.checking.empty() || departures_.may_have_more(job);
   if (!locations.may_have_more && job.legs_missing() == 0) return locations;
   // During a backlog the answer is not confirmed, and the reader hears the living nodes themselves.
   const bool has_backlog = nodes_.any_backlog();

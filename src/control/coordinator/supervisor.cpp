@@ -163,6 +163,7 @@ bool Supervisor::owes_pulse(const Census& census) {
 }
 
 bool Supervisor::take_stock(const Census& census) {
+  if (is_open()) open_at_ = census.now;
   if (catalog_.refresh(census.view, census.spread())) {
     is_spread_.reset();
     legs_missing_.reset();

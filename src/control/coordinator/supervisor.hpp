@@ -64,6 +64,8 @@ class Supervisor {
   bool is_mark_in_doubt() const { return is_mark_in_doubt_ || was_restored_; }
 
   bool is_open() const { return recorded_.state == JobState::queued; }
+  // When this coordinator last saw it open, or 0. A node that was last heard before that may have more of it.
+  Duration open_at() const { return open_at_; }
   bool is_covered() const { return covered_at_.has_value(); }  // everything has its copies
   // For a done job: whether every leg has a copy, and together they have its digest; or have another.
   bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
@@ -176,7 +178,7 @@ class Supervisor {
   Forecast forecast_;
   std::optional<Duration> set_aside_at_;
   std::string set_aside_for_;
-  Duration advanced_at_{};
+  Duration advanced_at_{}, open_at_{};
   Duration untraced_at_{}, unstored_at_{};  // when it was last so; the latter, if a leg lacked two copies
   double share_reached_max_ = 0;
   std::uint64_t legs_traced_max_ = 0;

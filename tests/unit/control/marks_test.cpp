@@ -191,6 +191,23 @@ TEST(Marks, AReaderOfAnUnfinishedJobIsLedToABackUpThatShowsItWasDone) {
   EXPECT_EQ(cluster.status(1).id, 1U);
 }
 
+TEST(Marks, AReaderAwaitsLivingNodesThatHaveNotBeenHeardSinceTheJobStopped) {
+  Cluster cluster(4);
+  cluster.submit(1, 8, 1000);
+  cluster.world.run_for(3s);
+  const NodeId behind = cluster.other(0);
+  cluster.nodes[behind].process().loop.pause();
+  cluster.send(cluster.view().coordinator, ask::Cancel{1});
+  cluster.world.run_for(200ms);
+  const auto locate = [&] { return std::get<Locations>(cluster.ask(ask::Locate{1, 0, 8})); };
+  EXPECT_TRUE(locate().checking.contains(behind));
+  EXPECT_TRUE(locate().may_have_more);
+  cluster.nodes[behind].process().loop.resume();
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(locate().checking.empty());
+  EXPECT_FALSE(locate().may_have_more);
+}
+
 TEST(Marks, AJobThatHasNotEndedIsNeverWhollyStepped) {
   EXPECT_EQ((JobStatus{.state = JobState::paused, .share_done = 1}).share_stepped_or_done(), 0.99);
   EXPECT_EQ((JobStatus{.state = JobState::cancelled, .share_done = 1}).share_stepped_or_done(), 1);
