@@ -9,6 +9,6 @@
 
 **Cause.** So many files shared one edition, and their file system's number was spoilt to make that work.
 
-**Fix.** That sharing is deleted.
+**Fix.** That sharing is deleted. The finder's wind of 300 MB now has checksums and fails for its bytes, which that script takes for no verdict. So the test has a wind too large for them.
 
 **Cost.** None in the job's size, since each file had a number anyway.
