@@ -38,6 +38,10 @@ Stamp stamp_of(const JobRecord& record) {
   return stamp;
 }
 
+bool is_void(const store::Filed& note, std::uint64_t affirmed) {
+  return note.stamp.rank == Rank::deleted && note.stamp.affirmed < affirmed;
+}
+
 bool has(const store::Filed& filed, Stamp stamp) {
   return filed.defined && !filed.doubted && !stamp.replaces(filed.stamp);
 }
@@ -66,23 +70,23 @@ void Deeds::forget(NodeId node) {
 
 const JobRecord* Deeds::recorded(JobId id) const { return book_.was_dropped(id) ? nullptr : book_.find(id); }
 
-bool Deeds::is_void(JobId id, const store::Filed& filed) const {
-  if (filed.stamp.rank != Rank::deleted) return false;
+// Notes of the job's deletion that are dated before this are void. See store::Stamp::affirmed.
+std::uint64_t Deeds::affirmed(JobId id) const {
   const JobRecord* record = recorded(id);
-  if (record != nullptr && record->status.state == JobState::deleted) return false;
-  return (record != nullptr && record->affirmed > filed.stamp.affirmed) ||
-         std::ranges::any_of(jobs_.at(id).filed, [&](const auto& each) {
-           return each.second.stamp.rank != Rank::deleted &&
-                  each.second.stamp.affirmed > filed.stamp.affirmed;
-         });
+  if (record != nullptr && record->status.state == JobState::deleted) return 0;
+  std::uint64_t serial = record != nullptr ? record->affirmed : 0;
+  for (const auto& [node, filed] : jobs_.at(id).filed)
+    if (filed.stamp.rank != Rank::deleted) serial = std::max(serial, filed.stamp.affirmed);
+  return serial;
 }
 
 std::set<NodeId> Deeds::with_void_notes() const {
   std::set<NodeId> nodes;
   for (const JobId id : noted_) {
-    if (recorded(id) == nullptr && !is_returning(id)) continue;
+    if (recorded(id) == nullptr && !returning_.contains(id)) continue;
+    const std::uint64_t serial = affirmed(id);
     for (const auto& [node, filed] : jobs_.at(id).filed)
-      if (is_void(id, filed)) nodes.insert(node);
+      if (is_void(filed, serial)) nodes.insert(node);
   }
   return nodes;
 }
@@ -92,8 +96,9 @@ Stamp Deeds::best(JobId id) const {
   Stamp best;
   if (!jobs_.contains(id)) return best;
   bool defined = recorded(id) != nullptr;
+  const std::uint64_t serial = noted_.contains(id) ? affirmed(id) : 0;
   for (const auto& [node, filed] : jobs_.at(id).filed) {
-    if (is_void(id, filed)) continue;
+    if (is_void(filed, serial)) continue;
     if (filed.stamp.rank == Rank::deleted) return filed.stamp;
     if (!nodes_.view().alive(node)) continue;
     defined |= filed.defined;
@@ -293,7 +298,7 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   bool settled = true;
   const auto offer = [&](NodeId node, bool is_keeper) {
     store::Filed filed = kept.filed.contains(node) ? kept.filed.at(node) : store::Filed();
-    if (is_void(id, filed)) filed = {};
+    if (is_void(filed, stamp.affirmed)) filed = {};
     const bool is_long_shot = filed.doubted && !census.nodes[node].status.disk.fault.empty();
     filed.defined = !is_keeper || (filed.defined && !filed.doubted);
     if (has(filed, stamp)) return;
@@ -309,7 +314,7 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   std::vector<NodeId> others =
       stamp.rank > Rank::finished ? witnesses(kept, id, nodes) : std::vector<NodeId>();
   for (const auto& [node, filed] : kept.filed) {
-    if (is_void(id, filed) && census.view.alive(node) &&
+    if (is_void(filed, stamp.affirmed) && census.view.alive(node) &&
         std::ranges::count(nodes, node) + std::ranges::count(others, node) == 0)
       others.push_back(node);
   }

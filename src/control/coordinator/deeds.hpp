@@ -82,7 +82,7 @@ class Deeds {
   };
 
   const JobRecord* recorded(JobId id) const;
-  bool is_void(JobId id, const store::Filed& filed) const;
+  std::uint64_t affirmed(JobId id) const;
   store::Stamp best(JobId id) const;
   Safety safety(JobId id, store::Stamp stamp, Counted counted) const;
   Duration short_for(JobId id, store::Stamp stamp) const;
