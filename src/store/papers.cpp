@@ -1,5 +1,7 @@
 #include "store/papers.hpp"
 
+#include <fmt/format.h>
+
 #include "store/paper_files.hpp"
 
 namespace tidewright::store {
@@ -58,8 +60,13 @@ Papers::Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, Ope
 void Papers::on_listing(const Log::Listing& listing) {
   std::set<JobId> there;
   burials_listed_size_ = 0;
+  // A start leaves no mark of a back-up that 0.13.0 opened. So one that is here came with copied files, and
+  // the notes of such a back-up have this cluster's seal.
+  const std::string opening_mark = fmt::format("opened-{:016x}-", cluster_);
+  bool has_foreign_notes = false;
   for (const auto& [name, size, edition] : listing) {
     if (name == burials_name) burials_listed_size_ = size;
+    has_foreign_notes |= name.starts_with(opening_mark) && !name.ends_with(".sealed");
     const std::optional<JobId> named = deed_named_by(name);
     if (!named) continue;
     const JobId job = *named;
@@ -84,6 +91,7 @@ void Papers::on_listing(const Log::Listing& listing) {
     scrubbed_ = turn == there.end() ? 0 : *turn;
     burials_credit_bytes_ += burial_bytes_each_listing;
     burials_unread_ |= burials_credit_bytes_ >= burials_listed_size_;
+    burials_unread_ &= !has_foreign_notes;
     if (turn != there.end()) check(*turn);
   }
   next();
