@@ -4,8 +4,6 @@
 
 #include <ranges>
 
-#include "store/seeds.hpp"
-
 namespace tidewright::store {
 namespace {
 
@@ -241,22 +239,17 @@ std::string Shelf::fault_for(std::size_t bytes) const {
 void Shelf::write(ChunkKey key, const SharedView& chunk) {
   log_.write(key.job, chunk, [this, key, chunk](Result<Place> place) {
     if (!place) return answer_waiters(key, {Kind::refused, place.error().message});
-    Entry entry = Entry::of(chunk.view(), std::move(*place));
-    // Until the first scan has ended, it is not known whether the disk has damaged anything before.
-    if (write_check_.has_seen_damage() || !checked_) {
-      return write_check_.check(key, entry, [this, key, entry](WriteCheck::Finding finding) {
-        if (finding == WriteCheck::Finding::intact) return admit(key, entry, {});
-        log_.leave(entry.place.file);
-        changed_();
-        answer_waiters(key, {Kind::refused, "its disk did not give back what was written"});
-      });
-    }
-    admit(key, std::move(entry), chunk);
+    const Entry entry = Entry::of(chunk.view(), std::move(*place));
+    write_check_.check(key, entry, [this, key, entry](WriteCheck::Finding finding) {
+      if (finding == WriteCheck::Finding::intact) return admit(key, entry);
+      log_.leave(entry.place.file);
+      changed_();
+      answer_waiters(key, {Kind::refused, "its disk did not give back what was written"});
+    });
   });
 }
 
-// `chunk` is empty if it has been read back already.
-void Shelf::admit(ChunkKey key, Entry entry, const SharedView& chunk) {
+void Shelf::admit(ChunkKey key, Entry entry) {
   const std::uint64_t fingerprint = entry.fingerprint;
   note_twin(key, entry.place.file);
   doubted_.erase(key);
@@ -264,30 +257,13 @@ void Shelf::admit(ChunkKey key, Entry entry, const SharedView& chunk) {
   inventory_.add(key, std::move(entry));
   changed_();
   // Recovery may have found another meanwhile. The sender will ask again, and hear of it.
-  if (inventory_.find(key)->fingerprint != fingerprint) return answer_waiters(key, {Kind::wait});
-  if (chunk.size() == 0 || !holds_seeds(inventory_.find(key)->tally))
-    return answer_waiters(key, {Kind::stored});
-  read_back(key, chunk,
-            [waiters = std::move(arriving_.extract(key).mapped().waiters)](const Verdict& verdict) {
-              for (const auto& waiter : waiters) waiter(verdict);
-            });
+  answer_waiters(key, {inventory_.find(key)->fingerprint == fingerprint ? Kind::stored : Kind::wait});
 }
 
 void Shelf::answer_waiters(ChunkKey key, const Verdict& verdict) {
   later_([waiters = std::move(arriving_.extract(key).mapped().waiters), verdict] {
     for (const auto& waiter : waiters) waiter(verdict);
   });
-}
-
-// A read that fails tells nothing against the copy.
-void Shelf::read_back(ChunkKey key, const SharedView& chunk, std::function<void(Verdict)> done) {
-  const Place place = inventory_.find(key)->place;
-  platform_.disk.read(place.file, place.offset, chunk.size(),
-                      [this, key, place, chunk, done = std::move(done)](const Result<Bytes>& bytes) {
-                        if (!bytes || std::ranges::equal(*bytes, chunk.view())) return done({Kind::stored});
-                        lose(key, place, "it is damaged");
-                        done({Kind::refused, "its disk damaged what was written"});
-                      });
 }
 
 void Shelf::erase(JobId job) {

@@ -97,10 +97,8 @@ class Shelf {
   void rewrite(ChunkKey key, const Entry& entry);
   std::string fault_for(std::size_t bytes) const;
   void write(ChunkKey key, const SharedView& chunk);
-  void admit(ChunkKey key, Entry entry, const SharedView& chunk);
+  void admit(ChunkKey key, Entry entry);
   void answer_waiters(ChunkKey key, const Verdict& verdict);
-  // For seeds, which cannot be made again once their sender has let go of them.
-  void read_back(ChunkKey key, const SharedView& chunk, std::function<void(Verdict)> done);
   void drop(ChunkKey key, const Place& place, std::string_view why);
   void lose(ChunkKey key, const Place& place, std::string_view why);
   void doubt(JobId job, const std::function<bool(const Entry&)>& is_suspect);

@@ -9,6 +9,7 @@ constexpr auto read_after = 250ms;  // a device's own cache may serve a read tha
 constexpr auto fault_lasts = 10s;
 constexpr const char* mark_name = "garbles";
 constexpr std::size_t checks_max = 1024;
+constexpr std::uint64_t read_bytes_max = 4 * MiB;
 
 }  // namespace
 
@@ -34,26 +35,53 @@ void WriteCheck::check(ChunkKey key, const Entry& entry, std::function<void(Find
   const platform::Duration delay = has_seen_damage_ ? platform::Duration(read_after) : 0s;
   checks_.push_back(
       {platform_.clock.now() + delay, key, entry.place, entry.bytes, entry.fingerprint, std::move(done)});
-  if (checks_.size() == 1) alarm_->set(delay);
+  if (checks_.size() == 1) schedule();
 }
 
+void WriteCheck::schedule() {
+  if (checks_.empty() || is_reading_) return;
+  alarm_->set(std::max<platform::Duration>(0s, checks_.front().due - platform_.clock.now()));
+}
+
+// Chunks that were synced together lie end to end, so one read serves them all.
 void WriteCheck::read_first() {
-  const Check& first = checks_.front();
-  platform_.disk.uncache(first.place.file, first.place.offset, first.bytes);
-  platform_.disk.read(first.place.file, first.place.offset, first.bytes, [this](const Result<Bytes>& chunk) {
-    const Check& read = checks_.front();
-    if (!chunk || !log_.files().contains(read.place.file)) return finish_first(Finding::unknown);
-    const std::optional<ChunkHeader> header = check_chunk(*chunk);
-    const bool is_intact = header && header->key == read.key && header->fingerprint == read.fingerprint;
-    finish_first(is_intact ? Finding::intact : Finding::damaged);
-  });
+  is_reading_ = true;
+  const Place first = checks_.front().place;
+  std::uint64_t end = first.offset + checks_.front().bytes;
+  std::size_t count = 1;
+  for (; count < checks_.size() && end - first.offset < read_bytes_max; ++count) {
+    const Check& next = checks_[count];
+    if (next.place.file != first.file || next.place.offset < end || next.place.offset > end + sizeof(Mark) ||
+        next.due > platform_.clock.now())
+      break;
+    end = next.place.offset + next.bytes;
+  }
+  platform_.disk.uncache(first.file, first.offset, end - first.offset);
+  platform_.disk.read(
+      first.file, first.offset, end - first.offset, [this, first, end, count](const Result<Bytes>& bytes) {
+        for (std::size_t done = 0; done < count; ++done) {
+          const Check& check = checks_.front();
+          if (!bytes || !log_.files().contains(first.file)) {
+            finish_first(Finding::unknown);
+            continue;
+          }
+          const ByteView rest = ByteView(*bytes).subspan(
+              std::min<std::uint64_t>(check.place.offset - first.offset, bytes->size()));
+          const std::optional<ChunkHeader> header =
+              check_chunk(rest.first(std::min<std::uint64_t>(check.bytes, rest.size())));
+          const bool is_intact =
+              header && header->key == check.key && header->fingerprint == check.fingerprint;
+          finish_first(is_intact ? Finding::intact : Finding::damaged);
+        }
+        platform_.disk.uncache(first.file, first.offset, end - first.offset);  // the cache is for the wind
+        is_reading_ = false;
+        schedule();
+      });
 }
 
 void WriteCheck::finish_first(Finding finding) {
   const std::function<void(Finding)> done = std::move(checks_.front().done);
   checks_.pop_front();
-  if (!checks_.empty())
-    alarm_->set(std::max<platform::Duration>(0s, checks_.front().due - platform_.clock.now()));
   has_seen_damage_ |= finding == Finding::damaged;
   if (finding == Finding::damaged && !std::exchange(failed_at_, platform_.clock.now())) {
     platform_.log.warn("store: its disk damaged a new chunk");

@@ -1,6 +1,7 @@
-// Finds out whether a disk keeps what it is given. A sync does not tell, so once any damage has been found,
-// every new chunk is read back from the device before it counts. Each that fails gives the disk a fault for a
-// while. Old damage is found again at each start; a failed chunk may be gone, so it leaves a mark.
+// Finds out whether a disk keeps what it is given. A sync does not tell, so every new chunk is read back from
+// the device before it counts: at once, or after a delay if damage has been found on this disk. Each that
+// fails gives the disk a fault for a while. Old damage is found again at each start; a failed chunk leaves a
+// mark.
 #pragma once
 
 #include <deque>
@@ -19,7 +20,6 @@ class WriteCheck {
 
   void note_damage() { has_seen_damage_ = true; }
   void note_listing(const Log::Listing& listing);
-  bool has_seen_damage() const { return has_seen_damage_; }
   bool is_full() const;
   std::string fault() const;  // empty if there is none
 
@@ -34,6 +34,7 @@ class WriteCheck {
     std::uint64_t bytes = 0, fingerprint = 0;
     std::function<void(Finding)> done;
   };
+  void schedule();
   void read_first();
   void finish_first(Finding finding);
 
@@ -42,7 +43,7 @@ class WriteCheck {
   std::function<void()> on_garbling_;
   std::unique_ptr<platform::Alarm> alarm_;
   std::deque<Check> checks_;  // the first is being read, or awaits the alarm
-  bool has_seen_damage_ = false;
+  bool has_seen_damage_ = false, is_reading_ = false;
   std::optional<platform::Instant> failed_at_;
 };
 

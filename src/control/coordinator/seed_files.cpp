@@ -13,7 +13,8 @@ constexpr Duration round_time = 1s;
 constexpr std::uint32_t rounds_each_target = 3;  // the link to it may be cut
 constexpr Duration upload_given_up_after = 10min, lack_forgotten_after = 3s;
 // Since the last copy was made. Those on etcd's nodes, and the first `copies_min`, matter most.
-constexpr Duration copies_awaited_for = 3s, first_copies_awaited_for = distant_copy_awaited_for;
+// A copy is read, written and read back, so it may take longer than a deed.
+constexpr Duration copies_awaited_for = 3s, first_copies_awaited_for = distant_copy_awaited_for * 3 / 2;
 constexpr std::uint64_t small_share = 16;  // a file is small for a disk that has room for so many
 constexpr std::size_t pieces_on_etcd_nodes_max = 4 * GiB / seed_piece_bytes;
 
