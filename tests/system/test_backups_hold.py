@@ -83,6 +83,19 @@ def test_a_move_does_without_no_list_and_no_notes(tmp_path, nodes):  # noqa: F81
     assert ".list is damaged" in cluster.deal(expect=1).stderr
 
 
+def test_a_nodes_worse_copy_does_not_condemn_a_back_up(tmp_path, nodes, monkeypatch):  # noqa: F811
+    (theirs := tmp_path / "theirs").mkdir()
+    monkeypatch.chdir(theirs)
+    cluster = nodes().init().start()
+    job = cluster.trace(write_job(tmp_path, **SMALL))
+    records = cluster.read(job)
+    cluster("backup", tmp_path / "saved")
+    cluster("delete", job)
+    shutil.copytree(tmp_path / "saved", theirs / "saved", ignore=shutil.ignore_patterns("*.results"))
+    told = cluster("restore", "/proc/self/cwd/saved", cwd=tmp_path)  # one path, and two folders
+    assert "by itself" in told.stderr and cluster.read(told.stdout.split()[-1]) == records
+
+
 def test_every_life_in_a_back_up_leads_to_the_job(start_cluster, tmp_path):
     first, second, place = start_cluster(2), start_cluster(2), tmp_path / "saved"
     job = first.trace(write_job(tmp_path, **SMALL))
