@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/result.hpp"
+#include "platform/backoff.hpp"
 
 namespace tidewright::exchange {
 namespace {
@@ -18,6 +19,9 @@ constexpr std::size_t crowded_bytes = 4 * MiB, crowded_bytes_per_thread = 8 * Mi
 constexpr std::size_t dropped_when_crowded = 4;
 
 constexpr Duration patrol_period = 100ms;
+// Shorter than the network goes on seeking a peer to which nothing is sent.
+constexpr Duration between_probes_max = 3s;
+constexpr unsigned quick_probes = 8;
 // An echo that took longer met a pause, or a leap of the clock.
 constexpr Duration answer_time_max = 10s;
 constexpr int answer_memory = 16;  // in patrols
@@ -273,7 +277,10 @@ void Exchange::patrol() {
     if (!view_->alive(node)) continue;
     if (stalled(link)) reroute(link);
     const bool waits = link.broken() || link.waiting_bytes() > 0 || link.unanswered_for(now_) > 0ms;
-    if (waits && now_ - link.last_sent() >= patrol_period + (leisure + 2) * batch_delay_) flush(link, true);
+    const platform::Backoff probes{patrol_period + (leisure + 2) * batch_delay_, between_probes_max,
+                                   quick_probes};
+    if (waits && now_ - link.last_sent() >= probes.after(link.unanswered_for(now_), self_ + node))
+      flush(link, true);
   }
 }
 

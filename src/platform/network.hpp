@@ -50,7 +50,7 @@ class Network {
   }
   // Frames from the node that listens on "host:port" carry this same number.
   virtual Peer peer(std::string_view address) = 0;
-  // False if the frame was dropped at once: the peer's queue is full, or it refused a moment ago.
+  // False if the frame was dropped at once: a queue is full, or a dial failed a moment ago.
   // A node may send to itself.
   virtual bool send(Peer to, Channel channel, Bytes frame) = 0;
   // The same, for a frame that is `head` and then each of `pieces`. A real network does not copy those, and
@@ -62,6 +62,13 @@ class Network {
   // Makes any part of the frame that is being delivered outlast on_frame(). A real network shares the frame's
   // buffer, so all of that stays while any part is kept. Other bytes are copied.
   virtual SharedView keep(ByteView part) const { return SharedView().keep(part); }
+  // The last dial was turned away, as by a machine whose process has died. A timeout is no refusal.
+  virtual bool refuses(Peer /*peer*/) const { return false; }
+  // How long the peer's machine has lately taken to acknowledge packets, with its variation. A busy or paused
+  // process adds nothing to that, and a full link does. Without a connection, it is that of recent ones.
+  virtual std::chrono::nanoseconds round_trip(Peer /*peer*/) { return {}; }
+  // The peer's machine is taking bytes, and so many are left that a new frame would wait behind them.
+  virtual bool is_leaving(Peer /*to*/) { return false; }
   virtual std::size_t queued_bytes(Peer to) const = 0;
   // The part of that which waits on one channel.
   virtual std::size_t queued_on(Peer to, Channel /*channel*/) const { return queued_bytes(to); }

@@ -34,7 +34,7 @@ Overlay::Overlay(Clock& clock, Network& direct, std::string address, std::uint64
     : clock_(clock),
       direct_(direct),
       name_(address.empty() ? "#" + std::to_string(random) : std::move(address)),
-      table_(clock, *this) {
+      table_(clock, *this, std::hash<std::string>()(name_)) {
   for (std::size_t channel = 0; channel < channel_count; ++channel) {
     inlets_[channel].owner = this;
     inlets_[channel].channel = Channel(channel);
@@ -109,7 +109,7 @@ bool Overlay::send_pieces(Peer to, Channel channel, Bytes head, std::vector<Shar
   if (const Reachability::Way* way = table_.detour_to(to))
     return post(way->first, channel, envelope_for(table_.address_of(to), way->relays), whole());
   if (direct_.send_pieces(to, channel, std::move(head), std::move(pieces))) return true;
-  if (direct_.queued_bytes(to) == 0) table_.on_refused(to);
+  if (direct_.refuses(to)) table_.on_refused(to);
   return false;
 }
 
@@ -125,7 +125,7 @@ bool Overlay::probe(const std::string& address, const Path& relays, Probe probe)
   Envelope envelope = envelope_for(address, relays);
   envelope.probe = probe;
   const Peer first = peer(relays.empty() ? address : relays.front());
-  return post(first, Channel::control, envelope, {}) || direct_.queued_bytes(first) > 0;
+  return post(first, Channel::control, envelope, {}) || !direct_.refuses(first);
 }
 
 Overlay::Arrivals& Overlay::poll(Peer peer) {
@@ -194,7 +194,8 @@ void Overlay::forward(Channel channel, Envelope envelope, ByteView frame) {
       path.insert(path.end() - 1, way->relays.begin(), way->relays.end());
       envelope.probe = Probe::seek_widely;
       to = way->first;
-    } else if (!table_.is_linked(to) && (envelope.probe == Probe::seek || !table_.may_dial(next))) {
+    } else if (!table_.is_linked(to) && (envelope.probe == Probe::seek || !table_.may_dial(next) ||
+                                         (table_.is_absent(next) && !is_client(path.front())))) {
       return;
     }
   }

@@ -36,6 +36,9 @@ class Overlay final : public Network, private Reachability::Owner {
   }
   bool send_pieces(Peer to, Channel channel, Bytes head, std::vector<SharedView> pieces) override;
   SharedView keep(ByteView part) const override { return direct_.keep(part); }
+  bool refuses(Peer peer) const override { return direct_.refuses(peer); }
+  Duration round_trip(Peer peer) override { return direct_.round_trip(first_stop(peer)); }
+  bool is_leaving(Peer to) override { return direct_.is_leaving(first_stop(to)); }
   std::size_t queued_bytes(Peer to) const override { return direct_.queued_bytes(first_stop(to)); }
   std::size_t queued_on(Peer to, Channel channel) const override {
     return direct_.queued_on(first_stop(to), channel);

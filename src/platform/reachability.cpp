@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "platform/backoff.hpp"
+
 namespace tidewright::platform {
 namespace {
 
@@ -13,7 +15,11 @@ constexpr std::uint32_t patience_ticks = 8, ticks_to_ping = 5;
 constexpr std::size_t slow_link_bytes_each_tick = MiB / 4;
 constexpr Duration handshake_for_each_node = 5ms;  // when a job begins, all nodes dial at once
 
-constexpr std::uint32_t search_ticks_min = 2, search_ticks_max = 32;
+constexpr std::uint32_t search_ticks_min = 2;
+constexpr Duration between_searches_max = 5s;
+// So many searches may fail before all of them are slowed down. One is forgiven for each quiet second.
+constexpr std::uint32_t vain_searches_borne = 12, vain_searches_max = vain_searches_borne + 12;
+constexpr Duration travel_max = 20s;
 constexpr std::uint32_t quick_searches = 6;  // by then a dead node is absent, and is forgotten
 constexpr std::size_t links_asked = 4, strangers_asked = 3;  // in each search
 // So many links nearly always include a way round, and their owner has no sockets to spare.
@@ -37,8 +43,12 @@ std::size_t in_turn(const std::string& sought, std::size_t turn, std::size_t nod
 
 }  // namespace
 
-Reachability::Reachability(Clock& clock, Owner& owner)
-    : clock_(clock), owner_(owner), ticker_(clock.alarm([this] { tick(); })), teller_(clock.alarm([this] {
+Reachability::Reachability(Clock& clock, Owner& owner, std::uint64_t seed)
+    : clock_(clock),
+      owner_(owner),
+      random_(seed),
+      ticker_(clock.alarm([this] { tick(); })),
+      teller_(clock.alarm([this] {
         if (tell_) tell_();
       })) {}
 
@@ -119,7 +129,7 @@ void Reachability::wait_for(Peer peer, Entry& entry, Duration grace) {
   const auto grace_ticks = static_cast<std::uint32_t>(patience_ticks * grace / patience_);
   entry.grace_ticks = entry.waiting ? std::min(entry.grace_ticks, grace_ticks) : grace_ticks;
   if (std::exchange(entry.waiting, true)) return;
-  entry.silent_ticks = 0;
+  entry.silent_ticks = entry.travel_ticks = 0;
   const bool dials = !entry.heard_at && entry.way.relays.empty();
   entry.allowed_ticks = dials ? patience_ticks * nodes_.size() * handshake_for_each_node / patience_ : 0;
   if (!std::exchange(entry.watched, true)) watched_.push_back(peer);
@@ -132,23 +142,24 @@ void Reachability::on_heard(Peer from, bool directly) {
   if (directly) entry->heard_at = clock_.now();
   entry->broke_at.reset();
   entry->refuses = false;
-  if (entry->lost)
-    entry->ticks_to_search = std::min(entry->ticks_to_search, search_ticks_min);
-  else if (!entry->doubted)
-    entry->waiting = false;
+  if (!entry->lost && !entry->doubted) entry->waiting = false;
+  if (!entry->lost) return;
+  entry->has_called = true;
+  entry->ticks_to_search = std::min(entry->ticks_to_search, search_ticks_min);
 }
 
 void Reachability::on_sought(Peer by) {
   Entry* entry = find(by);
   if (entry == nullptr) return;
   on_heard(by, false);
-  entry->doubted = true;
+  entry->doubted = entry->has_called = true;
   wait_for(by, *entry);
 }
 
 void Reachability::settle(Entry& entry) {
   entry.waiting = entry.doubted = entry.lost = entry.refuses = false;
-  entry.searches = 0;
+  entry.awaits_search = entry.has_called = false;
+  entry.searches = entry.relayed_searches = 0;
   entry.broke_at.reset();
 }
 
@@ -158,6 +169,10 @@ bool Reachability::on_answer(Peer from, Way way) {
   const bool direct = way.relays.empty(), same = way.relays == entry->way.relays;
   if (!direct && !same && !entry->lost) return false;  // another was quicker
   if (direct) entry->heard_at = clock_.now();
+  if (entry->lost && !direct) {
+    vain_searches_ = 0;
+    search_due_ = {};
+  }
   settle(*entry);
   if (same) return false;
   entry->way = std::move(way);
@@ -189,7 +204,7 @@ std::vector<Peer> Reachability::on_broken(Peer peer) {
     entry.broke_at = now;
     wait_for(other, entry);
     if (!again && owner_.probe(entry.address, entry.way.relays, Probe::ping)) continue;
-    relayed ? lose(other, entry) : on_refused(other);
+    !relayed&& owner_.refuses(other) ? on_refused(other) : lose(other, entry);
   }
   return losers;
 }
@@ -208,6 +223,7 @@ void Reachability::lose(Peer peer, Entry& entry) {
 
 void Reachability::tick() {
   for (const Peer peer : std::vector(watched_)) look_at(peer, entries_.at(peer));
+  search_within_budget();
   std::erase_if(watched_, [&](Peer peer) {
     Entry& entry = entries_.at(peer);
     return !(entry.watched = entry.waiting);
@@ -215,12 +231,24 @@ void Reachability::tick() {
   if (!watched_.empty()) ticker_->set(patience_ / patience_ticks);
 }
 
+// Enough for a handshake and an answer.
+std::uint32_t Reachability::ticks_to_travel(Peer peer) {
+  return patience_ticks * std::min<Duration>(3 * owner_.round_trip(peer), travel_max) / patience_;
+}
+
 void Reachability::look_at(Peer peer, Entry& entry) {
   if (!entry.waiting) return;
   if (!entry.lost) {
     if (entry.grace_ticks > 0 && --entry.grace_ticks > 0) return;
     const Peer first = entry.way.relays.empty() ? peer : entry.way.first;
-    if (entry.silent_ticks + 1 >= ticks_to_ping && owner_.is_arriving(first)) return;
+    if (entry.silent_ticks + 1 >= ticks_to_ping &&
+        (owner_.is_arriving(first) || (first == peer && owner_.is_leaving(peer))))
+      return;
+    // Before the first ping, and again before it is lost, so that the ping's answer can come.
+    const bool is_pinged = entry.silent_ticks >= ticks_to_ping;
+    if (entry.silent_ticks + 1 == (is_pinged ? patience_ticks + entry.allowed_ticks : ticks_to_ping) &&
+        entry.travel_ticks < ticks_to_travel(peer) * (is_pinged ? 2 : 1))
+      return void(++entry.travel_ticks);
     // After the first few pings it waits, since more would only join the same queue.
     if (++entry.silent_ticks >= ticks_to_ping && entry.silent_ticks < patience_ticks)
       owner_.probe(entry.address, entry.way.relays, Probe::ping);
@@ -229,28 +257,50 @@ void Reachability::look_at(Peer peer, Entry& entry) {
   }
   if (clock_.now() - entry.sent_at > wanted_for) return settle(entry);
   if (entry.ticks_to_search > 0 && --entry.ticks_to_search > 0) return;
-  search(entry);
+  owner_.probe(entry.address, {}, Probe::seek);
+  if (!entry.way.relays.empty()) owner_.probe(entry.address, entry.way.relays, Probe::seek);
+  entry.awaits_search = entry.has_called || !absent_.contains(entry.address);
   if (++entry.searches == 2) teller_->set({});
-  const std::uint32_t doublings = std::min(entry.searches - std::min(entry.searches, quick_searches), 8U);
-  entry.ticks_to_search = std::min(search_ticks_min << doublings, search_ticks_max);
+  const Duration tick = patience_ / patience_ticks;
+  const Backoff searches{search_ticks_min * tick, between_searches_max, quick_searches};
+  entry.ticks_to_search = searches.after(entry.searches, random_()) / tick + ticks_to_travel(peer);
+}
+
+// The peer that has had the fewest goes first, so that those which are gone for good starve no other.
+void Reachability::search_within_budget() {
+  const Instant now = clock_.now();
+  const Backoff budget{patience_ / patience_ticks, between_searches_max, vain_searches_borne};
+  while (now >= search_due_) {
+    Entry* next = nullptr;
+    for (const Peer peer : watched_) {
+      Entry& entry = entries_.at(peer);
+      if (entry.awaits_search && (next == nullptr || entry.relayed_searches < next->relayed_searches))
+        next = &entry;
+    }
+    if (next == nullptr) return;
+    const std::int64_t forgiven = (now - std::max(searched_at_, search_due_)) / 1s;
+    vain_searches_ -= std::min<std::int64_t>(vain_searches_, forgiven);
+    searched_at_ = now;
+    search(*next);
+    vain_searches_ = std::min(vain_searches_ + 1, vain_searches_max);
+    if (vain_searches_ > vain_searches_borne) search_due_ = now + budget.after(vain_searches_, random_());
+  }
 }
 
 void Reachability::search(Entry& entry) {
   const Instant now = clock_.now();
-  owner_.probe(entry.address, {}, Probe::seek);
-  if (!entry.way.relays.empty()) owner_.probe(entry.address, entry.way.relays, Probe::seek);
-
+  const std::size_t nth = entry.relayed_searches++;
+  entry.awaits_search = false;
   std::vector<const std::string*> linked;
   for (const Peer peer : named_)
     if (const Entry& other = entries_.at(peer); is_linked(other, now)) linked.push_back(&other.address);
-  const bool widely = linked.size() < links_enough || entry.searches >= quick_searches;
+  const bool widely = linked.size() < links_enough || nth >= quick_searches;
   for (std::size_t i = 0; i < std::min(links_asked, linked.size()); ++i) {
-    const std::string& relay =
-        *linked[in_turn(entry.address, entry.searches * links_asked + i, linked.size())];
+    const std::string& relay = *linked[in_turn(entry.address, nth * links_asked + i, linked.size())];
     owner_.probe(entry.address, {relay}, widely ? Probe::seek_widely : Probe::seek);
   }
   for (std::size_t i = 0; widely && i < std::min(strangers_asked, nodes_.size()); ++i) {
-    const std::size_t turn = entry.searches * strangers_asked + i;
+    const std::size_t turn = nth * strangers_asked + i;
     std::string relay = nodes_[in_turn(entry.address, turn, nodes_.size())];
     if (!may_dial(relay))
       relay =

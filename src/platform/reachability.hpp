@@ -2,11 +2,15 @@
 // of its own for that. A peer that has been sent something and says nothing is pinged. If that fails it is
 // lost, and is sought through other nodes until some way is found.
 //
-// Patience is counted in ticks, so that this process's own pause is not held against a peer.
+// Patience is counted in ticks, so that this process's own pause is not held against a peer. It grows with
+// the link's round trip. Searches through other nodes share one budget, which shrinks while they fail: when
+// many peers are lost at once, the fault is probably this node's own link.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <random>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -32,6 +36,9 @@ class Reachability {
     virtual bool probe(const std::string& address, const Path& relays, Probe probe) = 0;
     // Whether part of a frame has come from it since the last tick.
     virtual bool is_arriving(Peer peer) = 0;
+    virtual bool refuses(Peer peer) const = 0;  // these three, as in Network
+    virtual bool is_leaving(Peer to) = 0;
+    virtual Duration round_trip(Peer peer) = 0;
   };
   struct Way {
     Path relays;  // none, for the direct way
@@ -42,11 +49,15 @@ class Reachability {
     bool refuses = false;  // or else it is silent
   };
 
-  Reachability(Clock& clock, Owner& owner);
+  Reachability(Clock& clock, Owner& owner, std::uint64_t seed);
 
   // The nodes that may relay.
   void set_nodes(Path addresses) { nodes_ = std::move(addresses); }
   const Path& nodes() const { return nodes_; }
+  // These are sought through other nodes only while they are heard from. One that lives looks for its own
+  // way.
+  void set_absent(std::set<std::string> addresses) { absent_ = std::move(addresses); }
+  bool is_absent(const std::string& address) const { return absent_.contains(address); }
   void set_patience(Duration patience) { patience_ = patience; }
   // Frames of Channel::exchange may go unanswered for this long before patience begins to run out.
   void set_echo_delay(Duration delay) { echo_delay_ = delay; }
@@ -91,7 +102,10 @@ class Reachability {
     std::optional<Instant> heard_at, broke_at;  // directly; and with nothing heard since
     std::uint32_t grace_ticks = 0, silent_ticks = 0, allowed_ticks = 0;
     std::uint32_t searches = 0, ticks_to_search = 0;
+    std::uint32_t relayed_searches = 0;  // of those, the ones that the budget allowed
+    std::uint32_t travel_ticks = 0;      // that have been allowed for the round trip, in this wait
     bool watched = false, waiting = false, doubted = false, lost = false, refuses = false;
+    bool awaits_search = false, has_called = false;  // the latter, since it was lost
   };
 
   Entry* find(Peer peer);
@@ -100,13 +114,20 @@ class Reachability {
   void lose(Peer peer, Entry& entry);
   static void settle(Entry& entry);
   void tick();
+  std::uint32_t ticks_to_travel(Peer peer);
   void look_at(Peer peer, Entry& entry);
+  void search_within_budget();
   void search(Entry& entry);
   static bool is_linked(const Entry& entry, Instant now);
 
   Clock& clock_;
   Owner& owner_;
   Path nodes_;
+  std::set<std::string> absent_;
+  std::minstd_rand random_;  // for jitter
+  // Searches through other nodes since one last found a way, less those that time has made up for.
+  std::uint32_t vain_searches_ = 0;
+  Instant searched_at_{}, search_due_{};
   Duration patience_ = std::chrono::milliseconds(400), echo_delay_{};
   std::function<void()> tell_;
   std::unordered_map<Peer, Entry> entries_;

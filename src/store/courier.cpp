@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "platform/backoff.hpp"
+
 namespace tidewright::store {
 namespace {
 
 using Kind = Verdict::Kind;
 
 constexpr std::uint32_t first_question_ticks = 2;
+constexpr platform::Backoff questions{tick_interval, 8 * tick_interval, 4};
 constexpr std::size_t slow_link_bytes_each_tick = MiB;
 constexpr std::uint32_t slow_disk_ticks = 15;
+constexpr double usual_ticks_max = 75;  // that failures alone can lead to
 constexpr std::uint32_t shunned_question_ticks = 5;
 constexpr std::uint32_t shunned_unasked_ticks_max = 50;
 constexpr std::size_t few_refusers = 8, refusers_counted_max = 64, rest_ticks_each_refuser = 5;
@@ -99,6 +103,7 @@ void Courier::on_answer(const Answer& answer) {
     refusers_.erase(ticket.to);
     if (ours) {
       usual_ticks_ += (found->second.ticks - usual_ticks_) / 4;
+      has_delivered_ |= ticket.to != self_;
       deliveries_.erase(found);
     }
     return listener_(ticket, answer.verdict);
@@ -125,20 +130,27 @@ void Courier::on_broken(platform::Peer peer) {
 
 void Courier::tick() {
   std::vector<Destination> unreached;
-  std::set<NodeId> slow;
+  std::map<NodeId, std::uint32_t> slow;  // and the ticks that each has had
   for (auto& [destination, delivery] : deliveries_) {
     const std::size_t travel_ticks = delivery.ticket.bytes / slow_link_bytes_each_tick;
     delivery.ticks = delivery.is_being_read ? 0 : delivery.ticks + 1;
     if (!platform_.network.reaches(peer_of(destination.first))) {
       unreached.push_back(destination);
     } else if (delivery.ticks > slow_disk_ticks + travel_ticks + 4 * usual_ticks_) {
-      slow.insert(destination.first);
-    } else if (delivery.ticks >= first_question_ticks) {
+      slow[destination.first] = delivery.ticks;
+    } else if (delivery.ticks >= std::max(first_question_ticks, delivery.next_question)) {
       ask(delivery.ticket);
+      delivery.next_question =
+          delivery.ticks + questions.after(delivery.ticks * tick_interval, self_) / tick_interval;
     }
   }
   for (const Destination& destination : unreached) give_up(destination, "it does not answer");
-  for (const NodeId node : slow) shun(node, "its disk is too slow");
+  for (const auto& [node, ticks] : slow) {
+    shun(node, "its disk is too slow");
+    // If no delivery ends in time, the cause is this node's own link, and patience must grow all the same.
+    if (node != self_ && !std::exchange(has_delivered_, false))
+      usual_ticks_ = std::min(usual_ticks_ + (ticks - usual_ticks_) / 4, usual_ticks_max);
+  }
 
   std::erase_if(shunned_,
                 [](const auto& entry) { return entry.second.unasked_ticks > shunned_unasked_ticks_max; });

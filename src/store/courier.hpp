@@ -1,6 +1,6 @@
 // Takes chunks to nodes, this one included, and keeps track of whose disks take none.
 //
-// While a chunk is unanswered its node is asked about it at every tick. A node whose disk refuses it, or
+// While a chunk is unanswered its node is asked about it, ever more rarely. A node whose disk refuses it, or
 // takes far longer than usual, is shunned until it says that it would take a chunk again. Patience is counted
 // in ticks, so it stretches when this node is starved. Whether a node answers at all is for the network to
 // say.
@@ -45,7 +45,8 @@ class Courier {
     Ticket ticket;
     SharedBytes chunk;
     std::uint32_t ticks = 0;
-    bool is_being_read = false;  // from this node's disk, which is no fault of the other
+    std::uint32_t next_question = 0;  // in those
+    bool is_being_read = false;       // from this node's disk, which is no fault of the other
   };
   struct Shunning {
     std::string why;
@@ -71,8 +72,9 @@ class Courier {
   NodeId self_ = no_node;
   std::map<Destination, Delivery> deliveries_;
   std::map<NodeId, Shunning> shunned_;
-  std::set<NodeId> refusers_;  // whose last answer to a chunk was no
-  double usual_ticks_ = 0;     // for a delivery to succeed, of late
+  std::set<NodeId> refusers_;   // whose last answer to a chunk was no
+  bool has_delivered_ = false;  // to another node, since one was last found too slow
+  double usual_ticks_ = 0;      // for a delivery to succeed, of late
 };
 
 }  // namespace tidewright::store

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/backoff.hpp"
+
 namespace tidewright::supply {
 namespace {
 
@@ -12,6 +14,7 @@ using platform::Peer;
 // Time is counted in ticks, so that our own pause is not held against a reader.
 constexpr platform::Duration tick = 250ms;
 constexpr int ticks_to_probe = 2, ticks_for_the_slow = 4;
+constexpr platform::Backoff probes_of_a_request{tick, 8 * tick, 8};
 constexpr int ticks_to_trouble = 8;  // a brick that has met an error pauses its job once it is this late
 constexpr std::size_t paused_retries = 8;  // in a tick
 constexpr std::uint8_t repeats_max = 3;
@@ -475,7 +478,10 @@ void Fetcher::probe_readers() {
   for (auto& [first, request] : requests_) {
     if (request.reader == here) continue;
     Probe& probe = probes[peer_of(request.reader)];
-    if (++request.ticks >= ticks_to_probe) probe.requests.push_back(first);
+    if (++request.ticks < ticks_to_probe) continue;
+    const auto ticks_between = probes_of_a_request.after(request.ticks * tick, 0) / tick;
+    if (request.ticks % ticks_between == 0 || !platform_.network.reaches(peer_of(request.reader)))
+      probe.requests.push_back(first);
   }
   for (auto& [peer, probe] : probes) {
     if (probe.requests.empty()) continue;

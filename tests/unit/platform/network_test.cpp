@@ -3,6 +3,8 @@
 
 #include <random>
 
+#include "platform/backoff.hpp"
+#include "platform/real/network/dial_queue.hpp"
 #include "platform/real/network/frames.hpp"
 #include "platform/real/network/listener.hpp"
 #include "platform/real/network/tcp_network.hpp"
@@ -179,6 +181,61 @@ TEST_P(RealNetwork, AFullChannelRefusesFramesButControlGoesFirst) {
   ASSERT_TRUE(a.send(b, bytes("urgent"), Channel::control));
   ASSERT_TRUE(b.receives(taken + 1));
   EXPECT_EQ(b.frames[0], bytes("urgent"));
+}
+
+TEST_P(RealNetwork, AllQueuesHaveOneBoundAndAPeerThatKeepsUpIsStillServed) {
+  std::size_t taken = 0;
+  for (int peer = 0; peer < 40; ++peer) {
+    const Peer slow = a.network->peer("127.0.1." + std::to_string(peer + 1) + ":" + a.port.number());
+    while (a.network->send(slow, Channel::control, Bytes(MiB))) ++taken;
+  }
+  EXPECT_LE(taken, 128U);
+  EXPECT_TRUE(a.send(b, bytes("status"), Channel::control));
+  EXPECT_TRUE(b.receives(1));
+}
+
+// The listener never answers the handshake.
+TEST(Dialling, ATimeoutIsNoRefusal) {
+  EventLoop loop;
+  Party node(loop, "127.0.0.1", {.tick = std::chrono::milliseconds(5)}), killed(loop, "127.0.0.1");
+  killed.network.reset();
+  boost::asio::io_context io;
+  boost::asio::ip::tcp::acceptor mute(io, {boost::asio::ip::address_v4::loopback(), 0});
+  const Peer silent = node.network->peer("127.0.0.1:" + std::to_string(mute.local_endpoint().port()));
+  node.network->send(silent, Channel::control, bytes("anybody?"));
+  node.send(killed, bytes("anybody?"));
+  ASSERT_TRUE(run_until(loop, [&] { return node.broken.size() >= 2; }));
+  EXPECT_FALSE(node.network->refuses(silent));
+  EXPECT_TRUE(node.network->refuses(node.peer(killed)));
+}
+
+TEST(Dialling, SilentPeersNeitherExceedTheBudgetNorUseItUp) {
+  DialQueue dials;
+  for (Peer peer = 1; peer <= 100; ++peer) dials.add(peer, true);
+  for (Peer peer = 101; peer <= 200; ++peer) dials.add(peer, false);
+  const auto begun = [&] {
+    std::vector<Peer> peers;
+    while (const auto peer = dials.next()) peers.push_back(*peer);
+    return peers;
+  };
+  EXPECT_EQ(begun().size(), DialQueue::first_dials_max + DialQueue::redials_max);
+  dials.release(101);
+  EXPECT_EQ(begun(), std::vector<Peer>{101 + DialQueue::first_dials_max});
+  dials.tick();
+  dials.tick();
+  EXPECT_EQ(begun().size(), 100 - DialQueue::first_dials_max - 1 + DialQueue::redials_max);
+}
+
+TEST(Backoff, DoublesWithJitterUpToItsBound) {
+  using namespace std::chrono_literals;
+  constexpr Backoff backoff{1s, 10s, 1};
+  EXPECT_EQ(backoff.after(1U, 255), 1s);
+  EXPECT_EQ(backoff.after(3U, 0), 4s);
+  EXPECT_LT(backoff.after(3U, 255), 3100ms);
+  EXPECT_EQ(backoff.after(1000U, 0), 10s);
+  EXPECT_EQ(backoff.after(Duration(0s), 0), 1s);
+  EXPECT_EQ(backoff.after(Duration(4s), 0), 4s);
+  EXPECT_EQ(backoff.after(Duration(24h), 0), 10s);
 }
 
 TEST_P(RealNetwork, AReadersFramesAreKeptApartAndItCannotPoseAsANode) {

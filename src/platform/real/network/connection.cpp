@@ -6,6 +6,10 @@
 
 namespace tidewright::platform {
 
+// An open connection bears silence for some of the round trips that its handshake took, and no longer than
+// this.
+constexpr Duration timeout_max = std::chrono::seconds(20);
+
 // What waits on the loop must not own a stream, whose socket cannot outlive the pump.
 void Connection::make_stream(Tcp::socket socket) {
   stream_ = std::make_shared<Stream>(pump_, std::move(socket), [weak = weak_from_this()] {
@@ -13,14 +17,14 @@ void Connection::make_stream(Tcp::socket socket) {
   });
 }
 
-void Connection::dial(const Address& address, const boost::asio::ip::address& source) {
+void Connection::dial(const Address& address, const boost::asio::ip::address& source, Duration timeout) {
   dialled_ = true;
   make_stream(Tcp::socket(*io_));
   resolve(pump_.loop().core().io, address,
-          [weak = weak_from_this(), source](const std::optional<Tcp::endpoint>& to) {
+          [weak = weak_from_this(), source, timeout](const std::optional<Tcp::endpoint>& to) {
             const auto self = weak.lock();
             if (self && self->stage_ != Stage::closed)
-              to ? self->stream_->connect(*to, source) : self->close();
+              to ? self->stream_->connect(*to, source, timeout) : self->close();
           });
 }
 
@@ -37,15 +41,17 @@ void Connection::take_news() {
   peer_may_only_read_ = news.peer_may_only_read;
   for (const Arrival& frame : news.frames)
     if (stage_ == Stage::closed || !on_frame(frame)) return close();
-  if (news.said_goodbye && heard_goodbye_) return finish(true);
-  if (news.failed) close();
+  if (news.said_goodbye && heard_goodbye_) return finish(Ending::clean);
+  if (news.failed) news.timed_out ? time_out() : close();
 }
 
 bool Connection::on_frame(const Arrival& frame) {
   if (heard_goodbye_ || (frame.kind == FrameKind::hello) != (stage_ == Stage::greeting)) return false;
   if (frame.kind == FrameKind::hello) {
     const auto hello = wire::decode<Hello>(frame.body.view());
-    stream_->note_greeted(hello && !hello->address.empty());
+    const Duration handshake = std::chrono::steady_clock::now() - began_;
+    stream_->note_greeted(hello && !hello->address.empty(),
+                          std::clamp<Duration>(3 * handshake, Stream::timeout_min, timeout_max));
     stage_ = Stage::open;
     quiet_ticks_ = 0;
     if (hello && owner_.on_hello(*this, *hello)) return true;
@@ -83,12 +89,12 @@ void Connection::abandon() {
   stream_->close();
 }
 
-void Connection::finish(bool cleanly) {
+void Connection::finish(Ending ending) {
   if (stage_ == Stage::closed) return;
   const auto self = shared_from_this();
   const bool was_open = stage_ >= Stage::open;
   abandon();
-  owner_.on_closed(*this, cleanly ? Ending::clean : was_open ? Ending::broken : Ending::refused);
+  owner_.on_closed(*this, was_open && ending != Ending::clean ? Ending::broken : ending);
 }
 
 }  // namespace tidewright::platform

@@ -13,7 +13,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
  public:
   using Tcp = boost::asio::ip::tcp;
 
-  enum class Ending { clean, refused, broken };
+  enum class Ending {
+    clean,
+    refused,     // the handshake was turned away
+    unanswered,  // or it timed out
+    broken,      // after the handshake
+  };
 
   class Owner {
    public:
@@ -37,19 +42,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : owner_(owner), pump_(pump), io_(std::move(io)) {}
 
   // One of these starts it. `source` is the local address to dial from, if it matters.
-  void dial(const Address& address, const boost::asio::ip::address& source);
+  void dial(const Address& address, const boost::asio::ip::address& source, Duration timeout);
   void accept(Tcp::socket socket);
 
   // Has frames written from `outbox`, or from none any more.
   void flush(std::shared_ptr<Outbox> outbox);
   void retire();
-  void close() { finish(false); }
+  void close() { finish(Ending::refused); }
+  void time_out() { finish(Ending::unanswered); }
   void abandon();  // closes it without telling the owner
 
   Stage stage() const { return stage_; }
   bool dialled() const { return dialled_; }
   bool peer_may_only_read() const { return peer_may_only_read_; }
   std::size_t unsent_bytes() const { return stream_->unsent_bytes(); }
+  std::optional<Stream::Flow> flow() const { return stream_->flow(); }
   bool take_heard() { return stream_->take_heard(); }
   // Traffic sets the count to 0, once the connection is open.
   unsigned quiet_ticks();
@@ -61,12 +68,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void make_stream(Tcp::socket socket);
   void take_news();
   bool on_frame(const Arrival& frame);
-  void finish(bool cleanly);
+  void finish(Ending ending);
 
   Owner& owner_;
   Pump& pump_;
   std::shared_ptr<boost::asio::io_context> io_;  // the socket's
   std::shared_ptr<Stream> stream_;
+  const std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   Stage stage_ = Stage::stranger;
   bool dialled_ = false, peer_may_only_read_ = false, heard_goodbye_ = false;
   unsigned quiet_ticks_ = 0;

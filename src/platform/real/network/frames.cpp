@@ -53,9 +53,13 @@ ByteView FrameWriter::take(std::size_t most) {
 
 bool Outbox::push(Frame frame) {
   Queue& queue = queues_[std::size_t(frame.kind)];
+  const std::size_t bytes = sizeof(FrameHeader) + frame.size();
   if (queue.bytes >= bytes_max[std::size_t(frame.kind)]) return false;
+  if (*total_ >= total_bytes_wanted_max && queue.bytes > 0) return false;
+  if (*total_ + bytes > total_bytes_max && bytes > small_frame_bytes) return false;
   const std::scoped_lock lock(mutex_);
-  queue.bytes += sizeof(FrameHeader) + frame.size();
+  queue.bytes += bytes;
+  *total_ += bytes;
   queue.frames.push_back(std::move(frame));
   return true;
 }
@@ -67,6 +71,7 @@ std::optional<Frame> Outbox::pop() {
     Frame frame = std::move(queue.frames.front());
     queue.frames.pop_front();
     queue.bytes -= sizeof(FrameHeader) + frame.size();
+    *total_ -= sizeof(FrameHeader) + frame.size();
     return frame;
   }
   return std::nullopt;

@@ -78,13 +78,21 @@ class FrameWriter {
   std::size_t piece_ = 0, taken_ = 0;  // the head is the first
 };
 
-// The frames that wait for one peer. Each channel has its own bound, so none can crowd out another.
-// The loop pushes, and any thread may pop.
+// The frames that wait for one peer. Each channel has its own bound, so none can crowd out another, and all
+// the outboxes of a process have one together. The loop pushes, and any thread may pop.
 class Outbox {
  public:
   // A channel takes frames until it holds this much.
   static constexpr std::array<std::size_t, channel_count> bytes_max{8 * MiB, 8 * MiB, 16 * MiB, 32 * MiB,
                                                                     1 * MiB};
+  // Of all outboxes. Beyond the first, only an empty channel takes a frame, so peers that keep up are still
+  // served. Beyond the second, it takes only a small one.
+  static constexpr std::size_t total_bytes_wanted_max = 96 * MiB, total_bytes_max = 128 * MiB;
+  static constexpr std::size_t small_frame_bytes = 4 * KiB;
+  using Total = std::shared_ptr<std::atomic<std::size_t>>;
+
+  explicit Outbox(Total total) : total_(std::move(total)) {}
+  ~Outbox() { clear(); }
 
   bool push(Frame frame);
   std::optional<Frame> pop();  // of the earliest channel that has one
@@ -98,6 +106,7 @@ class Outbox {
     std::list<Frame> frames;  // an empty deque would cost 600 bytes, for each of thousands of peers
     std::atomic<std::size_t> bytes = 0;
   };
+  const Total total_;
   std::mutex mutex_;
   std::array<Queue, channel_count> queues_;
 };

@@ -1,6 +1,7 @@
 #include "platform/real/network/stream.hpp"
 
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/post.hpp>
 
@@ -12,9 +13,6 @@ namespace {
 using ErrorCode = boost::system::error_code;
 using Tcp = Stream::Tcp;
 
-// The kernel gives up on a connection whose data goes unacknowledged for this long. A peer's kernel
-// acknowledges even when its process is slow, so this tells a cut link from a busy machine.
-constexpr int unacknowledged_ms_max = 5000;
 constexpr std::size_t handshake_bytes_max = 4 * KiB;
 constexpr std::chrono::seconds gap_in_frame_max{1};
 // In batches. Then other streams have their turn.
@@ -25,17 +23,22 @@ void set_option(Tcp::socket& socket, int level, int name, int value) {
   ::setsockopt(socket.native_handle(), level, name, &value, sizeof value);
 }
 
-void tune(Tcp::socket& socket) {
+void set_timeout(Tcp::socket& socket, Duration timeout) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / std::chrono::milliseconds(1)));
+}
+
+void tune(Tcp::socket& socket, Duration timeout) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   // What waits in the kernel cannot be overtaken by a more urgent frame.
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 * KiB);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, unacknowledged_ms_max);
+  set_timeout(socket, timeout);
 }
 
 // While we wait for a handshake we send nothing, so only probes can show that the machine has gone.
-void probe_when_silent(Tcp::socket& socket) {
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+void probe_when_silent(Tcp::socket& socket, Duration timeout) {
+  const auto interval_s = static_cast<int>(timeout / Stream::timeout_min);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2 * interval_s);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, interval_s);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
@@ -47,13 +50,13 @@ Stream::Stream(Pump& pump, Tcp::socket socket, std::function<void()> on_news)
       executor_(socket.get_executor()),
       socket_(std::move(socket)) {}
 
-void Stream::connect(const Tcp::endpoint& to, const boost::asio::ip::address& source) {
+void Stream::connect(const Tcp::endpoint& to, const boost::asio::ip::address& source, Duration timeout) {
   ErrorCode error;
   socket_.open(to.protocol(), error);
   if (error) return fail();
   ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
-  tune(socket_);
-  probe_when_silent(socket_);
+  tune(socket_, timeout);
+  probe_when_silent(socket_, timeout);
   if (!source.is_unspecified() && source.is_v4() == to.address().is_v4() &&
       source.is_loopback() == to.address().is_loopback()) {
     set_option(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
@@ -61,12 +64,13 @@ void Stream::connect(const Tcp::endpoint& to, const boost::asio::ip::address& so
   }
   const Lock lock(mutex_);
   socket_.async_connect(to, [self = shared_from_this()](ErrorCode failed) {
+    if (const Lock held(self->mutex_); failed) self->note_error(failed.value());
     self->resume(&Stream::begin_handshake, failed.failed());
   });
 }
 
 void Stream::accept() {
-  tune(socket_);
+  tune(socket_, 4 * timeout_min);  // the dialler decides when to give up on a handshake
   read();
 }
 
@@ -81,10 +85,29 @@ Stream::News Stream::take_news() {
   return news;
 }
 
-void Stream::note_greeted(bool by_node) {
+void Stream::note_greeted(bool by_node, Duration timeout) {
   is_of_node_ = by_node;
   const Lock lock(mutex_);
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
+  set_timeout(socket_, timeout);
+}
+
+std::optional<Stream::Flow> Stream::flow() {
+  constexpr int backlog_bytes_min = 16 * KiB;
+  constexpr std::chrono::milliseconds between_acknowledgements{300};
+  const Lock lock(mutex_);
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (closed_ || ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      info.tcpi_rtt == 0)
+    return std::nullopt;
+  const std::chrono::microseconds round_trip(std::uint64_t{info.tcpi_rtt} + info.tcpi_rttvar);
+  int backlog_bytes = 0;
+  ::ioctl(socket_.native_handle(), TIOCOUTQ, &backlog_bytes);
+  // A paused process closes its window, and then nothing is in flight.
+  return Flow{round_trip,
+              backlog_bytes > backlog_bytes_min && info.tcpi_unacked > 0 &&
+                  std::chrono::milliseconds(info.tcpi_last_ack_recv) < between_acknowledgements + round_trip};
 }
 
 void Stream::write_from(std::shared_ptr<Outbox> outbox) {
@@ -136,12 +159,18 @@ std::optional<std::size_t> Stream::transfer(const auto& call) {
   const int descriptor = socket_.native_handle();
   lock.unlock();
   const ssize_t moved = call(descriptor);
-  const bool would_block = moved < 0 && (errno == EAGAIN || errno == EINTR);
+  const int error = moved < 0 ? errno : 0;
+  const bool would_block = error == EAGAIN || error == EINTR;
   lock.lock();
+  note_error(error);
   ErrorCode ignored;
   if (--transfers_ == 0 && closed_) socket_.close(ignored);
   if (would_block) return 0;
   return moved > 0 ? std::optional<std::size_t>(moved) : std::nullopt;
+}
+
+void Stream::note_error(int number) {
+  news_.timed_out |= number == ETIMEDOUT || number == EHOSTUNREACH || number == ENETUNREACH;
 }
 
 void Stream::fail() {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 
+#include "platform/clock.hpp"
 #include "platform/real/network/pump.hpp"
 
 namespace tidewright::platform {
@@ -18,25 +19,37 @@ class Stream : public std::enable_shared_from_this<Stream> {
     std::vector<Arrival> frames;  // since it was last asked. It reads nothing after a goodbye.
     bool peer_showed_key = false, peer_may_only_read = false;
     bool said_goodbye = false;
-    bool failed = false;  // after those frames
+    bool failed = false;     // after those frames
+    bool timed_out = false;  // that was for lack of any answer from the peer's machine
   };
+
+  // The kernel gives up on a connection whose data goes unacknowledged for this long, unless it is told
+  // otherwise. A peer's kernel acknowledges even when its process is slow, so this tells a cut link from a
+  // busy machine.
+  static constexpr std::chrono::seconds timeout_min{5};
 
   // `socket` is of the pump's. `on_news` is called on the loop, perhaps from inside a call to this, and
   // perhaps after close().
   Stream(Pump& pump, Tcp::socket socket, std::function<void()> on_news);
 
   // One of these starts it. `source` is the local address to dial from, if it matters.
-  void connect(const Tcp::endpoint& to, const boost::asio::ip::address& source);
+  void connect(const Tcp::endpoint& to, const boost::asio::ip::address& source, Duration timeout);
   void accept();  // what has come already is in the news when it returns
 
   News take_news();
   // The peer's hello has come.
-  void note_greeted(bool by_node);
+  void note_greeted(bool by_node, Duration timeout);
   // It says hello by itself. From now on it writes until `outbox`, if there is one, is empty.
   void write_from(std::shared_ptr<Outbox> outbox);
   void say_goodbye();  // after the frame in hand
   void close();
 
+  // What the kernel knows of the link, as in Network. Nothing before the first acknowledgement.
+  struct Flow {
+    Duration round_trip{};
+    bool is_leaving = false;
+  };
+  std::optional<Flow> flow();
   std::size_t unsent_bytes() const { return unsent_bytes_; }
   // Since the last call, after the peer's hello: whether any bytes came, and whether any came or went.
   bool take_heard() { return heard_.exchange(false); }
@@ -52,6 +65,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void resume(Step step, bool failed);
   // A call on the socket: the bytes that it moved, 0 if it would block, or nothing if it failed.
   std::optional<std::size_t> transfer(const auto& call);
+  void note_error(int number);  // under the lock
   void fail();
   void tell(Lock& lock);
 

@@ -4,11 +4,14 @@
 
 #include <algorithm>
 #include <map>
+#include <random>
 #include <unordered_map>
 #include <unordered_set>
 
+#include "platform/backoff.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/loop_core.hpp"
+#include "platform/real/network/dial_queue.hpp"
 #include "platform/real/network/listener.hpp"
 
 namespace tidewright::platform {
@@ -18,7 +21,9 @@ using namespace std::chrono_literals;
 using Stage = Connection::Stage;
 using Ending = Connection::Ending;
 
-constexpr Duration backoff_min = 25ms, backoff_max = 1s;
+// A refusal costs two packets, and its process may be back at any moment. Silence may be a full link.
+constexpr Backoff after_refusals{25ms, 1s}, after_silences{100ms, 4s};
+constexpr Backoff handshake_timeout{Stream::timeout_min, 20s};
 constexpr unsigned stranger_ticks_max = 5;
 constexpr unsigned handshake_ticks_max = 40;  // a paused peer is waited for, and not dialled again and again
 // The dialler closes first, as a rule: a client knows whether it still awaits an answer.
@@ -50,8 +55,9 @@ struct Link {
   std::shared_ptr<Outbox> outbox;        // made with the first frame, since many peers are only named
   std::vector<Connection*> connections;  // oldest first; several only while one replaces another
   bool flush_due = false;
-  Duration backoff{};
-  Instant refused_until{};
+  bool awaits_dial = false;             // in the DialQueue
+  unsigned refusals = 0, silences = 0;  // of dials, in a row; one of them is 0
+  Instant resting_until{};              // after the last of those
 
   // The newest is the likeliest to be alive: the peer may have dialled because it lost the others.
   Connection* writer() const {
@@ -64,6 +70,7 @@ struct Link {
     for (const Connection* connection : connections) bytes += connection->unsent_bytes();
     return bytes;
   }
+  bool needs_dial() const { return outbox && !outbox->empty() && !address.empty() && !open_or_opening(); }
   bool open_or_opening() const {
     return std::ranges::any_of(connections,
                                [](const Connection* each) { return each->stage() <= Stage::open; });
@@ -109,9 +116,9 @@ class TcpNetwork final : public Network, Connection::Owner {
     const auto found = links_.find(to);
     if (found == links_.end()) return false;
     Link& link = found->second;
-    if (link.connections.empty() && clock_->now() < link.refused_until) return false;
+    if (link.connections.empty() && clock_->now() < link.resting_until) return false;
     if (readers_.contains(to) && queued_for_readers() >= readers_bytes_max) return false;
-    if (!link.outbox) link.outbox = std::make_shared<Outbox>();
+    if (!link.outbox) link.outbox = std::make_shared<Outbox>(queued_total_);
     if (!link.outbox->push(std::move(frame))) return false;
     flush_soon(to, link);
     return true;
@@ -120,6 +127,18 @@ class TcpNetwork final : public Network, Connection::Owner {
   SharedView keep(ByteView part) const override {
     return delivering_ ? delivering_->keep(part) : Network::keep(part);
   }
+
+  bool refuses(Peer peer) const override {
+    const auto found = links_.find(peer);
+    return found != links_.end() && found->second.refusals > 0;
+  }
+
+  Duration round_trip(Peer peer) override {
+    const std::optional<Stream::Flow> flow = flow_to(peer);
+    return flow ? flow->round_trip : std::ranges::min(greeted_round_trips_);
+  }
+
+  bool is_leaving(Peer to) override { return flow_to(to).value_or(Stream::Flow()).is_leaving; }
 
   std::size_t queued_bytes(Peer to) const override {
     const auto found = links_.find(to);
@@ -154,6 +173,13 @@ class TcpNetwork final : public Network, Connection::Owner {
     return connection;
   }
 
+  std::optional<Stream::Flow> flow_to(Peer peer) const {
+    const auto found = links_.find(peer);
+    if (found == links_.end() || found->second.connections.empty()) return std::nullopt;
+    const Connection* writer = found->second.writer();
+    return (writer != nullptr ? writer : found->second.connections.back())->flow();
+  }
+
   void flush_soon(Peer to, Link& link) {
     if (std::exchange(link.flush_due, true)) return;
     if (to == self_) return loop_.post(lifetime_.guard([this] { deliver_to_self(); }));
@@ -186,12 +212,22 @@ class TcpNetwork final : public Network, Connection::Owner {
     if (found == links_.end()) return;
     Link& link = found->second;
     link.flush_due = false;
-    const bool has_frames = link.outbox && !link.outbox->empty();
-    if (has_frames && !link.address.empty() && !link.open_or_opening()) dial(to, link);
+    if (link.needs_dial() && !std::exchange(link.awaits_dial, true)) dials_.add(to, link.silences > 0);
+    dial_waiting();
     // Flushing may close a connection, and a client's link goes with its only connection.
     const Connection* writer = link.writer();
     for (Connection* connection : std::vector(link.connections)) {
       connection->flush(connection == writer ? link.outbox : nullptr);
+    }
+  }
+
+  void dial_waiting() {
+    while (const std::optional<Peer> to = dials_.next()) {
+      Link& link = links_.at(*to);
+      link.awaits_dial = false;
+      if (link.needs_dial()) dial(*to, link);
+      // A client asks many nodes at once, and takes one that has not answered in a moment for absent.
+      if (self_ == 0 || !link.open_or_opening() || link.writer() != nullptr) dials_.release(*to);
     }
   }
 
@@ -201,7 +237,7 @@ class TcpNetwork final : public Network, Connection::Owner {
     const auto connection = adopt(pump_.choose_io());
     connection->peer = to;
     link.connections.push_back(connection.get());
-    connection->dial(*address, listener_.ip());
+    connection->dial(*address, listener_.ip(), handshake_timeout.after(link.silences, random_()));
   }
 
   void wants_flush(Connection& connection) override {
@@ -226,8 +262,10 @@ class TcpNetwork final : public Network, Connection::Owner {
       if (connection.peer_may_only_read()) admit_reader(connection);
     }
     Link& link = links_.at(connection.peer);
-    link.backoff = {};
-    link.refused_until = {};
+    link.refusals = link.silences = 0;
+    link.resting_until = {};
+    dials_.release(connection.peer);
+    greeted_round_trips_ = {greeted_round_trips_[1], connection.flow().value_or(Stream::Flow()).round_trip};
     keep_one_connection(link);
     flush_soon(connection.peer, link);
     return true;
@@ -285,14 +323,19 @@ class TcpNetwork final : public Network, Connection::Owner {
       flush_soon(connection.peer, link);
     } else {
       give_up(connection.peer, link, ending);
+      dials_.release(connection.peer);
+      flush_soon(connection.peer, link);  // so that the next peer is dialled
     }
   }
 
   void give_up(Peer to, Link& link, Ending ending) {
     if (link.outbox) link.outbox->clear();
     if (ending == Ending::refused) {
-      link.backoff = std::clamp(2 * link.backoff, backoff_min, backoff_max);
-      link.refused_until = clock_->now() + link.backoff;
+      link.silences = 0;
+      link.resting_until = clock_->now() + after_refusals.after(link.refusals++, random_());
+    } else if (ending == Ending::unanswered) {
+      link.refusals = 0;
+      link.resting_until = clock_->now() + after_silences.after(link.silences++, random_());
     }
     report_broken(to);
   }
@@ -319,12 +362,14 @@ class TcpNetwork final : public Network, Connection::Owner {
     for (const auto& connection : std::vector(connections_.begin(), connections_.end())) {
       connection->tick();
       if (connection->quiet_ticks() > patience_ticks(*connection)) {
-        connection->stage() == Stage::open ? connection->retire() : connection->close();
+        connection->stage() == Stage::open ? connection->retire() : connection->time_out();
       } else if (connection->stage() == Stage::open) {
         open.emplace_back(connection->quiet_ticks(), connection.get());
       }
     }
     thin_out(std::move(open));
+    dials_.tick();
+    dial_waiting();
     if (!connections_.empty()) ticker_->set(tick_);
   }
 
@@ -349,7 +394,11 @@ class TcpNetwork final : public Network, Connection::Owner {
   std::array<Receiver*, channel_count> receivers_{};
   const SharedView* delivering_ = nullptr;
   std::unordered_set<std::shared_ptr<Connection>> connections_;
+  const Outbox::Total queued_total_ = std::make_shared<std::atomic<std::size_t>>(0);
   std::unordered_map<Peer, Link> links_;
+  DialQueue dials_;
+  std::array<Duration, 2> greeted_round_trips_{};    // of the last connections to open
+  std::minstd_rand random_{std::random_device()()};  // for jitter
   std::map<std::string, Peer, std::less<>> nodes_;
   std::map<Peer, Connection*> readers_;
   Peer last_peer_ = 0;

@@ -10,7 +10,7 @@ namespace tidewright::platform {
 
 struct NetworkSettings {
   // Raise the number after the slash whenever the layout of any message changes.
-  std::string version = TIDEWRIGHT_VERSION "/21";
+  std::string version = TIDEWRIGHT_VERSION "/22";
   // Patience is counted in ticks of our own loop, so a node that was paused blames nobody for it.
   Duration tick = std::chrono::seconds(1);
   // For sockets, TLS and framing. With none, the loop does that.
