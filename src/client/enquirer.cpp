@@ -5,6 +5,7 @@
 #include "base/wire.hpp"
 #include "client/merged_news.hpp"
 #include "control/keys.hpp"
+#include "platform/backoff.hpp"
 
 namespace tidewright::client {
 namespace {
@@ -15,8 +16,11 @@ using platform::Instant;
 namespace ask = control::ask;
 
 constexpr Duration ask_around_after = 400ms;
-constexpr Duration repeat_after = 1500ms;  // to a coordinator that has said nothing
-constexpr Duration retry_after = 60ms;     // to one that has said "not now", or refused
+constexpr platform::Backoff repeats{1500ms, 4s, 3};  // to a coordinator that has said nothing
+constexpr platform::Backoff retries{60ms, 1s, 4};    // to one that has said "not now", or refused
+constexpr Duration retry_after = retries.first;
+// Of a payload that has had no answer. Its offer may overtake it by way of another node, and be Wanted.
+constexpr platform::Backoff resends{1500ms, 2min};
 constexpr Duration widen_after = 1200ms;
 constexpr Duration fall_back_after = 2500ms;
 constexpr Duration unreachable_after = 5s;
@@ -33,6 +37,17 @@ bool is_one_of(const control::Question& question) {
   return (std::holds_alternative<Kinds>(question) || ...);
 }
 
+// For a request that is too large to be repeated.
+std::optional<ask::Offer> offer_of(const control::Question& question) {
+  const auto* piece = std::get_if<ask::UploadSeeds>(&question);
+  if (piece != nullptr && piece->rows.size() >= large_request_bytes_min)
+    return ask::Offer{piece->job, piece->piece};
+  const auto* job = std::get_if<ask::Submit>(&question);
+  if (job != nullptr && control::encode_definition(job->definition).size() >= large_request_bytes_min)
+    return ask::Offer{job->job, std::nullopt, job->key, job->backed_up};
+  return std::nullopt;
+}
+
 bool never_changes(const control::Answer& answer) {
   return std::holds_alternative<job::Job>(answer) || std::holds_alternative<control::Confirmed>(answer);
 }
@@ -45,6 +60,7 @@ class Enquirer::Enquiry {
   Enquiry(Enquirer& owner, control::Question question)
       : owner_(owner),
         question_(std::move(question)),
+        offer_(offer_of(question_)),
         anyone_may_answer_(is_one_of<ask::Status, ask::Cluster, ask::Definition, ask::Outcomes>(question_)),
         asks_for_news_(is_one_of<ask::Status, ask::Cluster>(question_)),
         began_(now()),
@@ -71,7 +87,7 @@ class Enquirer::Enquiry {
 
       const bool was_paused = now() - turn_began > pause + own_pause_min;
       if (is_receiving || (was_paused && pauses_++ < own_pauses_max) ||
-          (upload_.copies > 0 && on_the_link_ < upload_time_max_))
+          (upload_.is_under_way && on_the_link_ < upload_time_max_))
         on_the_link_ += now() - turn_began;
       const Duration waited = now() - began_ - on_the_link_;
       if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
@@ -98,7 +114,7 @@ class Enquirer::Enquiry {
 
   void send_what_is_due() {
     if (now() >= coordinator_due_) {
-      coordinator_due_ = now() + repeat_after;
+      coordinator_due_ = now() + repeats.after(silences_++, jitter());
       if (!owner_.coordinator_.empty()) send_to_coordinator();
     }
     // The contacts may all have missed the news. Without etcd, only their view tells whom else to ask.
@@ -119,18 +135,22 @@ class Enquirer::Enquiry {
   }
 
   void send_to_coordinator() {
-    // Nothing tells how far a large request has got, but a small one behind it is answered once it is there.
-    if (upload_.is_under_way || now() < upload_.again_at) {
-      owner_.send(owner_.coordinator_, ask::Shape{}, false);
-      return;
-    }
+    if (offer_) return void(owner_.send(owner_.coordinator_, *offer_, true));
+    owner_.send(owner_.coordinator_, question_, true);
+    auto* deletion = std::get_if<ask::Delete>(&question_);
+    if (deletion != nullptr && !std::exchange(deletion->repeated, true))
+      first_deletion_ = owner_.numbers_;
+    else if (deletion != nullptr)
+      has_repeated_deletion_ = true;
+  }
+
+  // An offer is sent behind the payload, so it is Wanted again only if that was lost or turned away.
+  void send_payload(std::uint64_t offer_number) {
+    if (offer_number < upload_.number || now() < upload_.again_at) return;
     const std::size_t bytes = owner_.send(owner_.coordinator_, question_, true);
-    if (bytes >= large_request_bytes_min) {
-      // The small one may overtake it by way of another node, so each copy gets longer than the last.
-      upload_ = {true, upload_.copies + 1, now() + repeat_after * (1 << 2 * std::min(upload_.copies, 4))};
-      upload_time_max_ = 1s * (bytes / slowest_link_bytes_each_second);
-    }
-    if (auto* deletion = std::get_if<ask::Delete>(&question_)) deletion->repeated = true;
+    upload_ = {owner_.numbers_, true, now() + resends.after(2 * payloads_++, jitter())};
+    upload_time_max_ = 1s * (bytes / slowest_link_bytes_each_second);
+    coordinator_due_ = now() + repeats.first;
   }
 
   // A coordinator that is cut off from etcd goes on naming itself, and so do its followers.
@@ -140,6 +160,7 @@ class Enquirer::Enquiry {
     if (coordinator == owner_.coordinator_) return;
     owner_.coordinator_ = coordinator;
     upload_ = {};
+    silences_ = refusals_ = 0;
     // Nodes may disagree for a while, and must not send it to and fro at full speed.
     coordinator_due_ = redirections_++ < 2 ? now() : std::min(coordinator_due_, now() + retry_after);
   }
@@ -174,7 +195,7 @@ class Enquirer::Enquiry {
     for (const platform::Peer peer : std::exchange(owner_.broken_, {})) {
       others_due_ = std::min(others_due_, now() + retry_after);
       if (!owner_.coordinator_.empty() && peer == owner_.connection_.network().peer(owner_.coordinator_)) {
-        coordinator_due_ = std::min(coordinator_due_, now() + 4 * retry_after);
+        coordinator_due_ = std::min(coordinator_due_, now() + 3 * retry_after + next_retry());
         // On taking a way round, what is on the direct way may yet arrive.
         if (owner_.connection_.network().reachability().detour_to(peer) == nullptr) upload_ = {};
       }
@@ -183,13 +204,18 @@ class Enquirer::Enquiry {
       heard_ = true;
       hear_of(reply.coordinator, control::epoch_of(reply.version));
       const bool from_coordinator = reply.coordinator == sent.address;
-      if (sent.address == owner_.coordinator_) upload_.is_under_way = false;
       if (asks_for_news_) seek_news(sent, reply);
       if (!sent.in_earnest) continue;
-      if (sent.address == owner_.coordinator_) upload_ = {};
-      if (from_coordinator) coordinator_due_ = now() + retry_after;
+      if (from_coordinator) coordinator_due_ = now() + next_retry();
+      const bool is_wanted = std::holds_alternative<control::Wanted>(reply.answer);
+      if (reply.number >= upload_.number && !is_wanted) upload_.is_under_way = false;
+      if (reply.number == upload_.number) upload_.again_at = now() + resends.after(payloads_, jitter()) / 8;
       const auto* error = std::get_if<Error>(&reply.answer);
-      if (error != nullptr && error->kind == Error::Kind::unavailable) {
+      if (is_wanted) {
+        if (sent.address == owner_.coordinator_) send_payload(reply.number);
+      } else if (error != nullptr && reply.number == first_deletion_ && has_repeated_deletion_) {
+        continue;  // the repeat may have overtaken it, and deleted the job that it finds missing
+      } else if (error != nullptr && error->kind == Error::Kind::unavailable) {
         if (!error->message.empty()) excuse_ = error->message;
         if (reply.advancing) on_the_link_ = now() - began_;
       } else if (reply.confirmed || never_changes(reply.answer)) {
@@ -199,6 +225,14 @@ class Enquirer::Enquiry {
       }
     }
     return std::nullopt;
+  }
+
+  // The first contact is drawn at random, so no two clients have the same.
+  std::uint64_t jitter() const { return (owner_.next_contact_ + owner_.numbers_) * 0x9e3779b97f4a7c15 >> 32; }
+
+  Duration next_retry() {
+    silences_ = 0;
+    return retries.after(refusals_++, jitter());
   }
 
   // The version decides only what ranks leave open.
@@ -231,15 +265,20 @@ class Enquirer::Enquiry {
 
   Enquirer& owner_;
   control::Question question_;
+  const std::optional<ask::Offer> offer_;  // if there is one, the question is sent only when it is Wanted
   const bool anyone_may_answer_, asks_for_news_;
   const Instant began_;
   Instant coordinator_due_, others_due_;
   std::size_t rounds_ = 0, redirections_ = 0, pauses_ = 0;
 
-  // A large request that the present coordinator has not answered, and that is not known to be lost.
+  unsigned silences_ = 0, refusals_ = 0, payloads_ = 0;
+  std::uint64_t first_deletion_ = 0;  // the number of that request
+  bool has_repeated_deletion_ = false;
+
+  // The last payload, if it went to the present coordinator and is not known to be lost.
   struct Upload {
+    std::uint64_t number = 0;
     bool is_under_way = false;
-    int copies = 0;
     Instant again_at{};
   } upload_;
   Duration upload_time_max_{};

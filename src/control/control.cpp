@@ -1,6 +1,7 @@
 #include "control/control.hpp"
 
 #include "base/stored.hpp"
+#include "control/canvass.hpp"
 #include "control/coordinator/coordinator.hpp"
 #include "control/election.hpp"
 #include "control/file_matcher.hpp"
@@ -9,6 +10,7 @@
 #include "control/seed_ferry.hpp"
 #include "control/seed_intake.hpp"
 #include "control/worker.hpp"
+#include "platform/backoff.hpp"
 
 namespace tidewright::control {
 
@@ -28,7 +30,9 @@ class Control::Parts final : public platform::Network::Receiver {
         renewal_(std::move(renewal)),
         watch_(platform.clock),
         links_(platform.network),
-        relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
+        relay_(
+            platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); },
+            [this] { return !lead_address_.empty() && links_.is_backed_up(lead_address_); }),
         worker_(platform.log, bulletin_, store, tracer),
         intake_(platform.clock, store, vault),
         ferry_(platform, watch_, store, intake_),
@@ -72,6 +76,10 @@ class Control::Parts final : public platform::Network::Receiver {
     } else if (const auto* summons = std::get_if<Summons>(&*message)) {
       for (const std::string& address : summons->addresses) links_.send(address, Summons{});
       if (summons->addresses.empty()) election_->skip_turn();
+    } else if (const auto* question = std::get_if<DoesDiskWork>(&*message)) {
+      if (question->node == id_ && has_sound_disk()) links_.reply(from, DiskWorks{id_});
+    } else if (const auto* works = std::get_if<DiskWorks>(&*message)) {
+      if (works->node < view().members.size()) canvass_.on_answer(*works);
     }
   }
 
@@ -112,8 +120,10 @@ class Control::Parts final : public platform::Network::Receiver {
     const bool stalled = lateness_.add(late, tracer_.longest_nap(), worked_ - worked_before);
     tracer_.note_lateness(late - tracer_.longest_nap(), beat_.pace.strain);
     const Duration now = watch_.now();
-    strain_.note_lateness(lateness_.recurring(), platform_.clock.now(),
-                          std::max(view().members.size(), election_ ? election_->nodes_seen() : 0));
+    const std::size_t nodes = std::max(view().members.size(), election_ ? election_->nodes_seen() : 0);
+    strain_.note_lateness(lateness_.recurring(), platform_.clock.now(), nodes);
+    stall_strain_.note_lateness(lateness_.recurring_stall(), platform_.clock.now(), nodes);
+    if (coordinator_) coordinator_->set_own_strain(stall_strain_.value());
     strain_.note_frame(platform_.network.slowest_frame(), platform_.clock.now());
     Pace pace = own_pace();
     watch_.set_stride(pace.beat());
@@ -125,31 +135,55 @@ class Control::Parts final : public platform::Network::Receiver {
 
     const bool unheard = now - acknowledged_at_ > pace.detour();
     if (!unheard) route_.straighten(now);
-    if (unheard) {
-      ferry_.offer(std::min(now - acknowledged_at_, platform_.clock.now() - began_),
-                   std::max(view().members.size(), election_->nodes_seen()));
-    }
+    if (unheard) ferry_.offer(std::min(now - acknowledged_at_, platform_.clock.now() - began_), nodes);
+    const bool seeks_room = unheard && introduced_ && election_->is_lead_without_room() && has_sound_disk();
+    seeks_room ? canvass_.ask(view(), id_, jitter()) : canvass_.reset();
+    election_->set_has_room(seeks_room && canvass_.has_partner());
     election_->check_roster(bulletin_.view(), acknowledged_at_);
-    if ((unheard && now - rerouted_at_ > pace.detour()) || relay_refuses()) {
+    if ((unheard && introduced_ && now - rerouted_at_ > between_reroutes(pace)) || should_leave_relay()) {
       fail_over();
     } else if (!was_slow && lateness_.read().stalled > stalled_max) {
       report(true);
-    } else if (now - reported_at_ > pace.beat() * 3 / 2) {
+    } else if (now - reported_at_ > between_reports(pace.beat() * 3 / 2)) {
       report(false);
     }
     // No crowd explains a coordinator that is silent and refuses connections too.
     const bool is_dead = refuses(lead_address_) && now - acknowledged_at_ > 5 * pace.beat();
     if (is_dead) pace = {pace.nodes, pace.busy, std::min(pace.slack, slack_max)};
     // To watch the vigil deposes nobody who keeps it. So where beats are long, that begins before any detour.
+    const Duration allowance = election_->is_next_in_line() ? 0s : pace.slack / 2;
     const bool is_overdue =
-        now - acknowledged_at_ > std::max<Duration>(1250ms, pace.beat() * 5 / 4) + pace.slack / 2;
+        now - acknowledged_at_ > std::max<Duration>(1250ms, pace.beat() * 5 / 4) + allowance;
     // A coordinator that has heard of a later one, or of another with its epoch, must find out which is void.
     const bool has_rival =
         heard_.epoch > lead_epoch_ || heard_.clashes_with({lead_epoch_, self_.incarnation});
     const bool discontented =
         coordinator_ ? has_rival : unheard || is_overdue || beat_.yielding || refuses(lead_address_);
     if (store_.is_checked()) election_->note_disk_checked();
-    election_->tick(discontented, pace, is_dead ? 0s : strain_.value());
+    election_->tick(discontented, pace, is_dead ? 0s : strain_.value(), is_dead);
+  }
+
+  bool has_sound_disk() const { return store_.is_checked() && store_.health().fault.empty(); }
+
+  // The same from one report to the next, so that a wait is not drawn afresh at every tick.
+  std::uint64_t jitter() const { return (self_.incarnation + serial_) * 0x9e3779b97f4a7c15 >> 32; }
+
+  // Reports that no pulse has asked for grow rarer while none is acknowledged.
+  Duration between_reports(Duration usual) {
+    const Duration unanswered = watch_.now() - acknowledged_at_ - beat_.pace.detour();
+    return platform::Backoff{usual, beat_.pace.silence()}.after(unanswered, jitter());
+  }
+
+  // Each new relay costs a connection. If several have failed, the fault is not theirs.
+  Duration between_reroutes(const Pace& pace) const {
+    const platform::Peer relay = platform_.network.peer(view().members[route_.relay()].address);
+    return platform::Backoff{pace.detour(), 8s, quick_reroutes}.after(reroutes_, jitter()) +
+           4 * platform_.network.round_trip(relay);
+  }
+
+  bool should_leave_relay() {
+    return relay_refuses() &&
+           (reroutes_ <= quick_reroutes || watch_.now() - rerouted_at_ > between_reroutes(beat_.pace) / 8);
   }
 
   // A coordinator that hangs cannot tell that the crowd has gone. Its last word fades slowly, since an idle
@@ -170,8 +204,8 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void fail_over() {
-    if (!introduced_) return;
     rerouted_at_ = watch_.now();
+    ++reroutes_;
     route_.fail_over(view(), id_, platform_.random, rerouted_at_);
     report(true);
   }
@@ -194,7 +228,7 @@ class Control::Parts final : public platform::Network::Receiver {
   bool relay_refuses() const { return introduced_ && refuses(view().members[route_.relay()].address); }
 
   void on_unreached() {
-    if (relay_refuses()) {
+    if (should_leave_relay()) {
       fail_over();
     } else if (!accusations().empty()) {
       report_soon();
@@ -264,15 +298,21 @@ class Control::Parts final : public platform::Network::Receiver {
     if (std::exchange(recognised_, own->incarnation == self_.incarnation) && !recognised_ &&
         own->incarnation != 0)
       election_->note_namesake(own->incarnation);
+    pulsed_at_ = watch_.now();
     if (pulse.beat.epoch > beat_.epoch || (recognised_ && own->serial > acknowledged_serial_)) {
-      acknowledged_at_ = watch_.now();
       acknowledged_serial_ = recognised_ ? own->serial : 0;
+      // A coordinator whose acknowledgements are this stale calls the node absent, and must not content it.
+      const Duration fresh_until = pulse.beat.epoch > beat_.epoch
+                                       ? pulsed_at_
+                                       : sent_at(acknowledged_serial_) + 2 * pulse.beat.pace.silence();
+      acknowledged_at_ = std::clamp(fresh_until, acknowledged_at_, pulsed_at_);
+      if (acknowledged_at_ == pulsed_at_) reroutes_ = 0;
     }
     beat_ = pulse.beat;
     saw_lapse_ &= !recognised_ || own->serial == 0;
     // A coordinator that has not heard this node says nothing of its side.
     if (view().alive(id_) && recognised_ && own->serial > 0)
-      election_->set_reached(beat_.reached, beat_.pace.nodes);
+      election_->set_side(beat_.side, beat_.pace.nodes);
     pulse_sender_ = from;
     worker_.acknowledge_inventory(beat_, recognised_ ? own->inventory : 0);
     // A node that has crashed starts no job until the coordinator has had a report, which tells of that.
@@ -285,6 +325,12 @@ class Control::Parts final : public platform::Network::Receiver {
     }
     if (vault_ != nullptr) clear_vault(pulse.news, own->orders);
     report(false);
+  }
+
+  // Of a report that is too old to be remembered: long ago.
+  Duration sent_at(std::uint64_t serial) const {
+    return serial_ - serial < reports_sent_at_.size() ? reports_sent_at_[serial % reports_sent_at_.size()]
+                                                      : 0s;
   }
 
   void clear_vault(const News& news, const Orders& orders) {
@@ -319,18 +365,23 @@ class Control::Parts final : public platform::Network::Receiver {
 
   void update_reachability(const membership::View& before) {
     platform::Path addresses;
+    std::set<std::string> absent;
     for (NodeId node = 0; node < view().members.size(); ++node) {
       const membership::Member& member = view().members[node];
       addresses.push_back(member.address);
+      // The view may be older than the last election.
+      if (!view().alive(node) && member.address != lead_address_) absent.insert(member.address);
       if (view().has_lost(node, before) || (view().alive(node) && !before.alive(node)))
         reachability().forget(member.address);
     }
     reachability().set_nodes(std::move(addresses));
+    reachability().set_absent(std::move(absent));
   }
 
   void report_soon() {
     if (report_alarm_->is_set()) return;
-    report_alarm_->set(std::max<Duration>(0s, hurried_at_ + beat_.pace.gap() - watch_.now()));
+    report_alarm_->set(
+        std::max<Duration>(0s, hurried_at_ + between_reports(beat_.pace.gap()) - watch_.now()));
   }
 
   void report(bool urgent) {
@@ -346,8 +397,10 @@ class Control::Parts final : public platform::Network::Receiver {
                   .epoch = beat_.epoch,
                   .round = beat_.round,
                   .version = bulletin_.version(),
+                  .held = reported_at_ - pulsed_at_,
                   .lateness = lateness_.read(),
                   .accused = accusations()};
+    reports_sent_at_[serial_ % reports_sent_at_.size()] = reported_at_;
     report.lateness.strain = strain_.value();
     report.saw_lapse = saw_lapse_;
     report.crashes = crashes_;
@@ -372,8 +425,9 @@ class Control::Parts final : public platform::Network::Receiver {
       links_.reply(pulse_sender_, std::move(report));
     } else if (route_.relay() == id_) {
       relay_.gather(std::move(report), beat_.pace);
-    } else {
-      links_.send(view().members[route_.relay()].address, std::move(report));
+    } else if (const std::string& relay = view().members[route_.relay()].address;
+               !links_.is_backed_up(relay)) {
+      links_.send(relay, std::move(report));
     }
   }
 
@@ -394,13 +448,17 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_request(platform::Peer from, Request request) {
-    if (const auto* piece = std::get_if<ask::UploadSeeds>(&request.question)) {
+    const auto* piece = std::get_if<ask::UploadSeeds>(&request.question);
+    const auto* offer = std::get_if<ask::Offer>(&request.question);
+    if (piece != nullptr || (offer != nullptr && offer->piece)) {
       const auto reply = [this, from, number = request.number](Answer answer) {
         links_.reply(from, Reply{number, true, bulletin_.version(), lead_address_, std::move(answer)});
       };
+      if (!introduced_) return reply(Error{Error::Kind::unavailable, ""});
+      if (piece == nullptr) return intake_.offer(offer->job, *offer->piece, reply);
       if (const Result<> room = coordinator_ ? coordinator_->check_room(*piece) : Result<>(); !room)
         return reply(room.error());
-      return introduced_ ? intake_.take(*piece, reply) : reply(Error{Error::Kind::unavailable, ""});
+      return intake_.take(*piece, reply);
     }
     if (auto* files = std::get_if<ask::SameFiles>(&request.question)) {
       return matcher_.answer(std::move(*files), [this, from, number = request.number](Answer answer) {
@@ -457,8 +515,9 @@ class Control::Parts final : public platform::Network::Receiver {
 
   Watch watch_;
   LatenessMeter lateness_;
-  Strain strain_;
+  Strain strain_, stall_strain_;
   Links links_;
+  Canvass canvass_{watch_, links_};
   Route route_;
   Relay relay_;
   Bulletin bulletin_;
@@ -480,7 +539,10 @@ class Control::Parts final : public platform::Network::Receiver {
   platform::Peer pulse_sender_ = 0;
 
   std::uint64_t serial_ = 0, acknowledged_serial_ = 0;
-  Duration reported_at_{}, hurried_at_{}, acknowledged_at_{}, rerouted_at_{};
+  Duration reported_at_{}, hurried_at_{}, acknowledged_at_{}, rerouted_at_{}, pulsed_at_{};
+  std::array<Duration, 256> reports_sent_at_{};  // by serial, in a ring
+  static constexpr unsigned quick_reroutes = 3;
+  unsigned reroutes_ = 0;  // since a report was last acknowledged in time
 
   platform::Instant tick_due_;
   Duration worked_{};  // as of the last tick

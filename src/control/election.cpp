@@ -4,6 +4,7 @@
 #include "control/bulletin.hpp"
 #include "control/coordinator/roster.hpp"
 #include "membership/groups.hpp"
+#include "platform/backoff.hpp"
 
 namespace tidewright::control {
 
@@ -28,6 +29,14 @@ Election::Election(platform::Platform platform, Watch& watch, membership::Member
 // they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
 Duration Election::turn() const { return 250ms + strain_ / 16; }
 
+// The coordinator writes straight to the registry, so no other machine's lateness can delay that. If its own
+// machine is crowded, or the registry slow, a successor would do no better.
+Duration Election::stale_after(const Vigil& vigil) const {
+  const Duration told = Strain::faded(vigil.strain, (watch_.now() - vigil_since_) / 4);
+  const Duration crowd = is_lead_dead_ ? 0s : std::max(2 * told, shares_leads_host_ ? 4 * own_strain_ : 0s);
+  return vigil.period * 5 / 2 + 2 * std::max(vigil.write_time, look_time_) + crowd;
+}
+
 // Rank by rank, so that the first successors are in different groups and do not all die together.
 void Election::set_view(const membership::View& view, NodeId self) {
   const membership::Groups groups(view.members.size());
@@ -38,15 +47,19 @@ void Election::set_view(const membership::View& view, NodeId self) {
   for (NodeId node = 0; node < view.members.size(); ++node) {
     if (node != view.coordinator && order(node) < order(self)) ++*place_;
   }
+  shares_leads_host_ = view.members[self].host == view.members[view.coordinator].host;
   punctual_ = view.members[self].standing != membership::Standing::slow;
 }
 
-void Election::tick(bool discontented, const Pace& pace, Duration own_strain) {
+void Election::tick(bool discontented, const Pace& pace, Duration own_strain, bool is_lead_dead) {
   pace_ = pace;
+  own_strain_ = own_strain;
+  is_lead_dead_ = is_lead_dead;
   strain_ = std::max(pace.strain, own_strain);
   const Duration now = watch_.now();
   if (!discontented) {
     discontented_since_.reset();
+    is_lead_without_room_ = false;
     return;
   }
   if (!discontented_since_) {
@@ -116,7 +129,9 @@ void Election::note_namesake(std::uint64_t incarnation) {
 
 void Election::look() {
   waiting_ = true;
-  platform_.registry.get(keys::leadership, [this, known = reign_](Result<std::vector<Registry::Entry>> got) {
+  platform_.registry.get(keys::leadership, [this, known = reign_,
+                                            began = watch_.now()](Result<std::vector<Registry::Entry>> got) {
+    look_time_ = std::max(watch_.now() - began, look_time_ / 2);
     rest();
     if (!got) {
       vigil_seen_ = 0;  // the coordinator could not have written either
@@ -139,12 +154,13 @@ void Election::rest() {
 // For a node that has not joined, and so knows neither its turn nor how many others there are.
 Duration Election::back_off(std::uint32_t& attempts) {
   const Duration spread = 1ms * static_cast<int>(platform_.random() % 1000);
-  return (300ms + spread) * std::min(++attempts, 15U);
+  return platform::Backoff{300ms + spread, 15 * (300ms + spread), 1}.after(++attempts, platform_.random());
 }
 
 void Election::consider(const std::vector<Registry::Entry>& entries) {
   Lead lead;
-  Vigil vigil{.period = 1s, .reached = 1};  // a new coordinator may take a while to write its first
+  // A new coordinator may take a while to write its first, and nothing tells yet how crowded its machine is.
+  Vigil vigil{.period = 1s, .side = {1, 2}, .strain = strain_};
   Registry::Revision lead_revision = 0, vigil_revision = 0;
   bool is_namesake = false;
   for (const Registry::Entry& entry : entries) {
@@ -164,15 +180,17 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
     comebacks_ += wire::decode<std::uint32_t>(count->value).value_or(0);
   const Duration now = watch_.now();
   nodes_seen_ = std::max(nodes_seen_, vigil.nodes);
-  if (lead_seen_ != lead_revision || vigil.is_minority() || vigil.reached < 2) vigils_seen_ = 0;
+  if (lead_seen_ != lead_revision || vigil.is_minority() || vigil.side.reached < 2) vigils_seen_ = 0;
+  is_lead_without_room_ = !vigil.side.can_store();
   if (std::exchange(lead_seen_, lead_revision) != lead_revision) lead_since_ = now;
   const Registry::Revision latest = std::max(lead_revision, vigil_revision);
-  // It takes a second look to see whether the vigil has stopped, and that need not wait for another turn.
-  if (vigil_seen_ == 0 && place_) look_at_ = std::min(look_at_, now + stale_after(vigil) + 1ms);
+  const bool is_first_look = vigil_seen_ == 0;
   if (const Registry::Revision before = std::exchange(vigil_seen_, latest); before != latest) {
     vigil_since_ = now;
     if (before != 0 || vigils_seen_ == 0) ++vigils_seen_;  // after a failed look it may be the same one
   }
+  // It takes a second look to see whether the vigil has stopped, and that need not wait for another turn.
+  if (is_first_look && place_) look_at_ = std::min(look_at_, now + stale_after(vigil) + 1ms);
   is_namesake |= lead.address == self_.address && lead.incarnation != self_.incarnation &&
                  vigils_seen_ >= vigils_of_the_living;
   if (is_namesake && on_namesake_) return on_namesake_();
@@ -184,7 +202,7 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
   // Its next turn may be a minute away, and by then weaker sides may have passed the lead on, again and
   // again. Never twice running, so that this at most doubles the looks.
   const Duration term_end = term_ends_at(vigil) + 1ms;
-  looks_early_ = !looks_early_ && place_ && vigil.is_minority() && term_end > now && term_end < look_at_;
+  looks_early_ = !looks_early_ && place_ && may_challenge(vigil) && term_end > now && term_end < look_at_;
   if (looks_early_) look_at_ = term_end;
 
   if (lead_revision != 0) on_lead_(lead, static_cast<Epoch>(lead_revision));
@@ -197,7 +215,7 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
     platform_.network.check(platform_.network.peer(lead.address));
   if (const char* reason =
           reason_to_replace(lead, vigil, !names_disk || disk->value == wire::encode(self_.disk))) {
-    take_lead(lead_revision, vigil.yielding || vigil.is_minority() ? 0 : vigil_revision, reason);
+    take_lead(lead_revision, vigil.yielding || may_challenge(vigil) ? 0 : vigil_revision, reason);
   }
 }
 
@@ -210,14 +228,15 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil, bo
       comebacks_ <= comebacks_max)
     return "it was an earlier process at this address";
   // A write that is only late must not hand the lead to a weaker side, which would escape the turns below.
-  const bool is_weaker = vigil.is_minority() && led_at_ != 0s && reached_ < vigil.reached;
+  const bool is_weaker = vigil.is_minority() && led_at_ != 0s && vigil.side.outranks(side_);
   // One that has not joined would inherit no view, so every node would seem to have restarted.
   if (now - vigil_since_ > stale_after(vigil) + (is_weaker ? 3s : place_ ? 0s : 1s))
     return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
-  if (!vigil.is_minority() || now <= term_ends_at(vigil)) return nullptr;
+  if (!may_challenge(vigil) || now <= term_ends_at(vigil)) return nullptr;
   if (would_disturb(vigil)) ++tries_;
-  return "it cannot reach most nodes";
+  return offers_room(vigil) ? "its side cannot store results, and this one can"
+                            : "it cannot reach most nodes";
 }
 
 Duration Election::term_ends_at(const Vigil& vigil) const {
@@ -225,7 +244,8 @@ Duration Election::term_ends_at(const Vigil& vigil) const {
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.
   // The smaller tries again now and then, since it may have grown. Whoever led longest ago goes first,
   // or two lone nodes could pass the lead between them for ever.
-  Duration term = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
+  const bool is_stronger = offers_room(vigil) || side_.outranks(vigil.side);
+  Duration term = is_stronger ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
   // Each turn costs a side that can run jobs the legs that it has begun. So turns grow rarer, until any leg
   // fits between two.
   if (would_disturb(vigil)) term *= 1 << (std::clamp(tries_, 2U, 18U) - 2);

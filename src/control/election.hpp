@@ -22,11 +22,17 @@ class Election {
 
   // The view fixes the order of succession, in which nodes wait their turn to look.
   void set_view(const membership::View& view, NodeId self);
-  // The strength of this node's side, from a coordinator that counts it in.
-  void set_reached(std::uint32_t reached, std::uint32_t nodes) {
-    reached_ = reached;
-    if (reached * 2 > nodes) tries_ = 0;
+  // This node's side, from a coordinator that counts it in.
+  void set_side(Side side, std::uint32_t nodes) {
+    side_ = side;
+    if (side.reached * 2 > nodes) tries_ = 0;
   }
+  // As the registry last had it, the coordinator's side cannot store results.
+  bool is_lead_without_room() const { return is_lead_without_room_; }
+  // This node is cut off from that side, and knows of two disks on its own that would take them.
+  void set_has_room(bool has_room) { has_room_ = has_room; }
+  // To read the vigil costs the first few in line next to nothing, so they need no patience for that.
+  bool is_next_in_line() const { return place_ && *place_ < 4; }
   void note(Reign reign) {
     if (reign.epoch > reign_.epoch || (reign.epoch == reign_.epoch && reign_.incarnation == 0))
       reign_ = reign;
@@ -38,7 +44,7 @@ class Election {
   // It has word of another registry, and looks without waiting for its place in line.
   void skip_turn();
   // Called several times a beat.
-  void tick(bool discontented, const Pace& pace, Duration own_strain = {});
+  void tick(bool discontented, const Pace& pace, Duration own_strain = {}, bool is_lead_dead = false);
   // That process has been let in at this node's address, but the coordinator's pulses still come here.
   void note_namesake(std::uint64_t incarnation);
   void note_disk_checked() { has_checked_disk_ = true; }
@@ -52,14 +58,15 @@ class Election {
   const char* reason_to_replace(const Lead& lead, const Vigil& vigil, bool has_our_disk);
   void take_lead(platform::Registry::Revision lead, platform::Registry::Revision vigil, const char* reason);
   void rest();
-  bool would_disturb(const Vigil& vigil) const { return vigil.reached >= std::max(reached_, 2U); }
-  Duration term_ends_at(const Vigil& vigil) const;  // of a coordinator that reaches only a minority
+  bool would_disturb(const Vigil& vigil) const {
+    return vigil.side.reached >= 2 && !side_.outranks(vigil.side);
+  }
+  bool offers_room(const Vigil& vigil) const { return has_room_ && !vigil.side.can_store(); }
+  bool may_challenge(const Vigil& vigil) const { return vigil.is_minority() || offers_room(vigil); }
+  Duration term_ends_at(const Vigil& vigil) const;  // of a coordinator that may be challenged
   Duration turn() const;
   Duration back_off(std::uint32_t& attempts);
-  // In a crowd etcd may take no write for long, and a successor would do no better.
-  Duration stale_after(const Vigil& vigil) const {
-    return vigil.period * 5 / 2 + pace_.slack / 2 + 4 * strain_;
-  }
+  Duration stale_after(const Vigil& vigil) const;
 
   platform::Platform platform_;
   Watch& watch_;
@@ -68,11 +75,15 @@ class Election {
   std::function<void()> on_lapse_, on_namesake_, on_id_passed_;
   Pace pace_;
   Duration strain_{};  // its own or the cluster's
-  Reign reign_;        // the latest that it has heard of
+  Duration own_strain_{}, look_time_{};
+  bool shares_leads_host_ = false, is_lead_dead_ = false;
+  Reign reign_;  // the latest that it has heard of
   Duration roster_checked_at_{};
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
-  std::uint32_t reached_ = 0, nodes_seen_ = 0;
+  Side side_;
+  std::uint32_t nodes_seen_ = 0;
+  bool is_lead_without_room_ = false, has_room_ = false;
   bool punctual_ = true, skips_turn_ = false;
   bool has_checked_disk_ = false;
 

@@ -5,6 +5,7 @@
 #include <cereal/types/set.hpp>
 
 #include "control/pace.hpp"
+#include "control/side.hpp"
 #include "control/status.hpp"
 
 namespace tidewright::control {
@@ -21,12 +22,14 @@ struct Lead {
 // Rewritten by the coordinator a few times a second, to show that it lives and can reach the registry.
 struct Vigil {
   Duration period{};
-  std::uint32_t reached = 0;  // living nodes whose disks work: the side of a partition with most should lead
+  Side side;
   std::uint32_t nodes = 0;
   bool yielding = false;
+  // All that can delay the next one: the Strain of the coordinator's own stalls, and how long writes take.
+  Duration strain{}, write_time{};
 
-  bool is_minority() const { return reached * 2 <= nodes; }
-  void serialize(auto& archive) { archive(period, reached, nodes, yielding); }
+  bool is_minority() const { return side.reached * 2 <= nodes; }
+  void serialize(auto& archive) { archive(period, side, nodes, yielding, strain, write_time); }
 };
 
 // The user's name for a submission, by which a retry finds its job.

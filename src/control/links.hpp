@@ -31,6 +31,12 @@ class Links {
     network_.send(network_.peer(address), platform::Channel::control, std::move(frame));
   }
 
+  // Earlier messages still wait to leave. A state should then be kept back, for a newer one to replace.
+  bool is_backed_up(const std::string& address) {
+    constexpr std::size_t queued_bytes_max = 64 * KiB;
+    return network_.queued_on(network_.peer(address), platform::Channel::control) > queued_bytes_max;
+  }
+
   void on_frame() { ++messages_; }
   std::uint64_t messages() const { return messages_; }  // sent and received
 

@@ -30,6 +30,7 @@ struct Report {
   Epoch epoch = 0;
   Duration round{};
   std::uint64_t version = 0;  // of its bulletin
+  Duration held{};  // since that pulse came: the time for which the node and its relay chose to wait
 
   Lateness lateness;
   std::map<NodeId, Accusation> accused;  // living nodes that it cannot reach by any way
@@ -46,8 +47,8 @@ struct Report {
   bool saw_lapse = false;             // it began again, since the registry is new or has gone back
 
   void serialize(auto& archive) {
-    archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, accused, time_spent,
-            control_messages, disk, etcd_fault, etcd_room, activities, store_troubles, inventory,
+    archive(node, incarnation, self, serial, urgent, epoch, round, version, held, lateness, accused,
+            time_spent, control_messages, disk, etcd_fault, etcd_room, activities, store_troubles, inventory,
             deletions_noted, crashes, saw_lapse);
   }
 };
@@ -79,8 +80,11 @@ struct Directive {
   std::uint64_t base = 0;       // it needs the news since this version
   std::vector<JobId> definitions;
   Orders orders;
+  std::vector<std::uint32_t> cuts_held;  // like Beat::traced: it has been sent all cuts up to that version
 
-  void serialize(auto& archive) { archive(node, incarnation, serial, inventory, base, definitions, orders); }
+  void serialize(auto& archive) {
+    archive(node, incarnation, serial, inventory, base, definitions, orders, cuts_held);
+  }
 };
 
 struct Traced {
@@ -96,14 +100,14 @@ struct Beat {
   std::uint64_t coordinator = 0;  // its incarnation
   Duration round{};               // the coordinator's watch when it was sent
   Pace pace;
-  std::uint32_t reached = 0;   // as in the vigil
+  Side side;
   bool yielding = false;       // the coordinator would like to be replaced
   bool informed = true;        // or else it may not yet know of a repair that is under way
   bool knows_jobs = true;      // or else disks are awaited, and what the bulletin says of jobs may be old
   std::vector<Traced> traced;  // the jobs that every node should have started
 
   void serialize(auto& archive) {
-    archive(epoch, coordinator, round, pace, reached, yielding, informed, knows_jobs, traced);
+    archive(epoch, coordinator, round, pace, side, yielding, informed, knows_jobs, traced);
   }
 };
 
@@ -162,8 +166,21 @@ struct Summons {
   void serialize(auto& archive) { archive(addresses); }
 };
 
+// See Canvass. A node whose disk does not work gives no answer.
+struct DoesDiskWork {
+  NodeId node = no_node;
+
+  void serialize(auto& archive) { archive(node); }
+};
+
+struct DiskWorks {
+  NodeId node = no_node;
+
+  void serialize(auto& archive) { archive(node); }
+};
+
 using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Filing, FetchDeed, FetchedDeed, Listing,
-                             FetchList, store::DiskList, Summons>;
+                             FetchList, store::DiskList, Summons, DoesDiskWork, DiskWorks>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(ByteView frame);

@@ -9,14 +9,29 @@
 
 namespace tidewright::control {
 
-Duration Pace::beat() const {
+namespace {
+
+constexpr int lags_between_pulses = 3;
+
+Duration third_worst(std::array<Duration, 8> rings) {
+  std::ranges::sort(rings);
+  return rings[rings.size() - 3];
+}
+
+}  // namespace
+
+Duration Pace::usual_beat() const {
   const Duration scaled = 16ms * static_cast<int>(membership::Groups(nodes).size());
-  return std::max(std::clamp<Duration>(scaled, busy ? 100ms : 200ms, 1s),
-                  std::min<Duration>(strain / 16, 2s));
+  return std::clamp<Duration>(scaled, busy ? 100ms : 200ms, 1s);
+}
+
+Duration Pace::beat() const {
+  return std::max(usual_beat(), std::min<Duration>(std::max(strain / 16, lags_between_pulses * lag), 2s));
 }
 
 Duration Pace::gap() const {
-  return std::max(std::clamp<Duration>(250us * nodes, 5ms, 500ms), std::min<Duration>(strain / 32, 1s));
+  return std::max({std::clamp<Duration>(250us * nodes, 5ms, 500ms), std::min<Duration>(strain / 32, 1s),
+                   std::min<Duration>(lags_between_pulses * lag, 2s)});
 }
 
 Duration Pace::detour() const { return std::max<Duration>(400ms, beat() * 5 / 2) + slack / 2; }
@@ -40,15 +55,14 @@ bool LatenessMeter::add(Duration late, Duration nap, Duration worked) {
 
 Lateness LatenessMeter::read() const {
   const Duration sum = std::accumulate(beyond_naps_.begin(), beyond_naps_.end(), Duration{});
+  const auto stall = [this](std::size_t ago) { return stalls_[(next_ - ago) % stalls_.size()]; };
   return {(sum - std::ranges::max(beyond_naps_)) / static_cast<int>(rings_.size() - 1),
-          std::ranges::max(rings_), std::ranges::min(stalls_)};
+          std::ranges::max(rings_), std::min({stall(1), stall(2), stall(3)})};
 }
 
-Duration LatenessMeter::recurring() const {
-  auto sorted = beyond_naps_;
-  std::ranges::sort(sorted);
-  return sorted[sorted.size() - 3];
-}
+Duration LatenessMeter::recurring() const { return third_worst(beyond_naps_); }
+
+Duration LatenessMeter::recurring_stall() const { return std::min<Duration>(third_worst(stalls_), 2s); }
 
 Duration Strain::faded(Duration strain, Duration after) {
   constexpr Duration half_life = 20s, least = 1s;

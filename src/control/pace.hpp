@@ -17,9 +17,13 @@ struct Pace {
   bool busy = false;  // some job needs attention
   Duration slack{};   // added to timeouts while the whole cluster runs late
   Duration strain{};  // that which many nodes feel. It is in the slack, and lengthens the beat too
+  // By how much the median node's answers to pulses are late. Pulses are spaced by a multiple of that, so
+  // they leave most of a full link, or of a busy coordinator's time, to everything else.
+  Duration lag{};
 
   // Grows with sqrt(N), as the coordinator's fan-out does: 0.1 s at 32 nodes, 0.5 s at 1,000.
   Duration beat() const;
+  Duration usual_beat() const;  // with no strain or lag
   // The least time between two messages that do not wait for the beat.
   Duration gap() const;
   // A node that has not been acknowledged for this long tries another route...
@@ -29,7 +33,7 @@ struct Pace {
   // Long enough for the effects of an event to have been reported by everyone.
   Duration patience() const { return 3 * beat() + slack / 2; }
 
-  void serialize(auto& archive) { archive(nodes, busy, slack, strain); }
+  void serialize(auto& archive) { archive(nodes, busy, slack, strain, lag); }
 };
 
 // Time that this node was awake to see. A pause or a leap of the clock counts as one stride, so a node
@@ -71,10 +75,10 @@ class LatenessMeter {
   Lateness read() const;
   // The third worst, beyond naps. One or two pauses do not move it.
   Duration recurring() const;
+  Duration recurring_stall() const;  // the same, beyond the node's own work too
 
  private:
-  std::array<Duration, 8> rings_{}, beyond_naps_{};
-  std::array<Duration, 3> stalls_{};
+  std::array<Duration, 8> rings_{}, beyond_naps_{}, stalls_{};
   std::size_t next_ = 0;
 };
 

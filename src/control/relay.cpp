@@ -1,21 +1,26 @@
 #include "control/relay.hpp"
 
+#include "control/cut_filter.hpp"
+
 namespace tidewright::control {
 
-Relay::Relay(platform::Clock& clock, Links& links, std::function<void(std::vector<Report>)> send_up)
+Relay::Relay(platform::Clock& clock, Links& links, std::function<void(std::vector<Report>)> send_up,
+             std::function<bool()> is_backed_up)
     : clock_(clock),
       links_(links),
       send_up_(std::move(send_up)),
+      is_backed_up_(std::move(is_backed_up)),
       flush_alarm_(clock.alarm([this] { flush(); })) {}
 
 void Relay::pass_down(const Pulse& pulse, const membership::View& view, NodeId self) {
   awaited_.clear();
   round_ = pulse.beat.round;
+  const CutFilter cuts(pulse.beat);
   for (const Directive& directive : pulse.directives) {
     if (directive.node >= view.members.size()) continue;
     if (view.present(directive.node)) awaited_.insert(directive.node);
     if (directive.node == self) continue;
-    Pulse part{pulse.beat, true, pulse.news.since(directive.base), {}, {directive}};
+    Pulse part{cuts.beat_for({&directive, 1}), true, pulse.news.since(directive.base), {}, {directive}};
     for (const JobId job : directive.definitions) {
       if (const auto found = pulse.definitions.find(job); found != pulse.definitions.end()) {
         part.definitions.insert(*found);
@@ -31,8 +36,10 @@ void Relay::gather(Report report, const Pace& pace) {
   const platform::Instant due =
       report.urgent ? std::max(now, flushed_at_ + pace.gap()) : now + pace.beat() / 2;
 
-  Report& held = gathered_[report.node];
-  if (held.incarnation != report.incarnation || held.serial < report.serial) held = std::move(report);
+  gap_ = pace.gap();
+  auto& held = gathered_[report.node];
+  if (held.first.incarnation != report.incarnation || held.first.serial < report.serial)
+    held = {std::move(report), now};
 
   if (last_awaited) {
     flush();
@@ -44,9 +51,14 @@ void Relay::gather(Report report, const Pace& pace) {
 
 void Relay::flush() {
   flush_alarm_->cancel();
+  if (is_backed_up_()) {
+    flush_at_ = clock_.now() + gap_;
+    return flush_alarm_->set(gap_);
+  }
   flushed_at_ = clock_.now();
   std::vector<Report> reports;
-  for (auto& [node, report] : gathered_) reports.push_back(std::move(report));
+  for (auto& [node, held] : gathered_)
+    reports.emplace_back(std::move(held.first)).held += flushed_at_ - held.second;
   gathered_.clear();
   send_up_(std::move(reports));
 }

@@ -9,8 +9,10 @@ namespace tidewright::control {
 
 class Relay {
  public:
-  // `send_up` is given the reports that have gathered: the latest of each node.
-  Relay(platform::Clock& clock, Links& links, std::function<void(std::vector<Report>)> send_up);
+  // `send_up` is given the reports that have gathered: the latest of each node. While the way up
+  // `is_backed_up` they stay here, and newer ones replace them.
+  Relay(platform::Clock& clock, Links& links, std::function<void(std::vector<Report>)> send_up,
+        std::function<bool()> is_backed_up);
 
   // Sends each other node its part of a pulse from the coordinator.
   void pass_down(const Pulse& pulse, const membership::View& view, NodeId self);
@@ -23,7 +25,9 @@ class Relay {
   platform::Clock& clock_;
   Links& links_;
   std::function<void(std::vector<Report>)> send_up_;
-  std::map<NodeId, Report> gathered_;
+  std::function<bool()> is_backed_up_;
+  std::map<NodeId, std::pair<Report, platform::Instant>> gathered_;  // and when each came
+  Duration gap_{};
   std::set<NodeId> awaited_;
   Duration round_{};
   platform::Instant flushed_at_, flush_at_;

@@ -1,4 +1,5 @@
 // What clients ask, on Channel::control. Any request may be repeated, and any may go unanswered.
+// A large one is repeated as an Offer, which leaves out its payload.
 //
 // Only the coordinator changes anything or gives a `confirmed` answer. Any other node answers with
 // the coordinator's address and whatever it last heard, which a client falls back on when it can get
@@ -164,15 +165,29 @@ struct SameFiles {
 
   void serialize(auto& archive) { archive(files); }
 };
+// Stands for a large Submit, or with `piece` for an UploadSeeds. Answer: Wanted, if the coordinator lacks
+// that request and has room for it now; or else the answer to that request.
+struct Offer {
+  JobId job = 0;
+  std::optional<std::uint32_t> piece;
+  std::optional<JobKey> key;  // these two, as in Submit
+  std::optional<JobStatus> backed_up;
+
+  void serialize(auto& archive) { archive(job, piece, key, backed_up); }
+};
 
 }  // namespace ask
 
 using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
                               ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed,
                               ask::Outcomes, ask::SetService, ask::Drained, ask::DropSeeds, ask::Room,
-                              ask::Find, ask::Begin, ask::ForgetDisks, ask::SameFiles>;
+                              ask::Find, ask::Begin, ask::ForgetDisks, ask::SameFiles, ask::Offer>;
 
 struct Accepted {
+  void serialize(auto&) {}
+};
+
+struct Wanted {
   void serialize(auto&) {}
 };
 
@@ -222,7 +237,7 @@ struct DiskRoom {
 
 // An Error that is `unavailable` means "ask again". Any other is final.
 using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, ClusterStatus, LoadHistory,
-                            job::Job, Locations, Confirmed, Departure, DiskRoom, Outdated>;
+                            job::Job, Locations, Confirmed, Departure, DiskRoom, Outdated, Wanted>;
 
 struct Request {
   std::uint64_t number = 0;  // repeated in the reply

@@ -23,14 +23,20 @@ bool SeedIntake::has_room_for(JobId job) const {
   return more < more_pieces_max;
 }
 
-void SeedIntake::take(const ask::UploadSeeds& piece, Done done) {
-  if (piece.rows.empty() || piece.rows.size() > 2 * seed_piece_bytes)
-    return done(Error{Error::Kind::failure, "a piece of the job's seeds is empty, or too large"});
-  if (Upload* const known = find(piece.job, piece.piece)) {
+void SeedIntake::offer(JobId job, std::uint32_t piece, Done done) {
+  if (Upload* const known = find(job, piece)) {
     known->done = std::move(done);
     return;
   }
-  if (!has_room_for(piece.job)) return done(Error{Error::Kind::unavailable, "other seeds are being stored"});
+  done(has_room_for(job) ? Answer(Wanted{})
+                         : Error{Error::Kind::unavailable, "other seeds are being stored"});
+}
+
+void SeedIntake::take(const ask::UploadSeeds& piece, Done done) {
+  if (piece.rows.empty() || piece.rows.size() > 2 * seed_piece_bytes)
+    return done(Error{Error::Kind::failure, "a piece of the job's seeds is empty, or too large"});
+  if (find(piece.job, piece.piece) != nullptr || !has_room_for(piece.job))
+    return offer(piece.job, piece.piece, std::move(done));
   uploads_[piece.job][piece.piece] = {clock_.now(), std::move(done),
                                       vault_ != nullptr ? piece.rows : Bytes()};
   store_.keep_seeds(piece.job, piece.piece, piece.rows,

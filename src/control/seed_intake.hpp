@@ -17,6 +17,8 @@ class SeedIntake {
 
   // If the piece comes again meanwhile, only the later `done` is called.
   void take(const ask::UploadSeeds& piece, Done done);
+  // The same for an ask::Offer of a piece, which is Wanted unless it is being stored.
+  void offer(JobId job, std::uint32_t piece, Done done);
   // Stores these pieces again from the vault, unless it is still busy with others.
   void recall(const std::vector<std::pair<JobId, std::uint32_t>>& pieces);
   // Stores a piece again that came by the ferry, unless it is busy with that job's.

@@ -42,7 +42,11 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       marks_(
           platform.log, tenure_, watch, [this](JobId id) { on_mark(id); }, [this] { pulse_soon(); }),
       pulsed_at_(platform.clock.now()),
-      pulse_alarm_(platform.clock.alarm([this] { pulse(); })) {
+      pulse_alarm_(platform.clock.alarm([this] { pulse(); })),
+      vigil_alarm_(platform.clock.alarm([this] {
+        keep_vigil();
+        if (is_loaded()) desk_->poll();
+      })) {
   pulse_alarm_->set(0s);
 }
 
@@ -100,12 +104,18 @@ void Coordinator::on_mark(JobId id) {
 
 void Coordinator::on_bundle(Bundle bundle) {
   if (!is_loaded()) return;
-  bool accusations = false;
   for (const Report& report : bundle.reports) {
     on_report(report, bundle.relay);
-    accusations |= !report.accused.empty() || (report.urgent && report.lateness.stalled > stalled_max);
+    has_accusations_ |= !report.accused.empty() || (report.urgent && report.lateness.stalled > stalled_max);
   }
-  if (accusations && nodes_->judge()) pulse_soon();
+  // Judging walks all nodes, and among thousands nearly every bundle may accuse somebody.
+  const platform::Instant now = platform_.clock.now();
+  if (has_accusations_ && now - judged_at_ >= 20us * nodes_->alive()) {
+    has_accusations_ = false;
+    judged_at_ = now;
+    if (nodes_->judge()) pulse_soon();
+  }
+  if (nodes_->owes_orders()) pulse_soon();
   if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();
   take_stock();
   const auto is_confirming = [this](const auto& job) { return desk_->is_confirming(job.first); };
@@ -208,15 +218,26 @@ bool Coordinator::is_slow() const {
   return nodes_ && nodes_->own_lateness_lasted() > 10 * nodes_->census().pace.gap() + 500ms;
 }
 
+// It keeps its period when pulses are slowed down: clients' answers are confirmed by it, and successors judge
+// it.
+void Coordinator::keep_vigil() {
+  const Pace pace = nodes_ ? nodes_->census().pace : Pace{.busy = true};
+  const Duration period = std::clamp<Duration>(pace.usual_beat(), busy_ ? 200ms : 400ms, 500ms);
+  vigil_alarm_->set(period * 9 / 8);  // a pulse mostly comes first
+  tenure_.keep_vigil(
+      {.period = period,
+       .side = nodes_ ? nodes_->side() : Side(),
+       .nodes = pace.nodes,
+       .yielding = is_slow() || book_.cannot_load() || tenure_.cannot_write() || book_.cannot_write(),
+       .strain = own_strain_});
+}
+
 void Coordinator::pulse() {
   const Pace pace = nodes_ ? nodes_->census().pace : Pace{.busy = true};
   pulsed_at_ = platform_.clock.now();
   pulse_alarm_->set(pace.beat());
   const bool cannot_write = tenure_.cannot_write() || book_.cannot_write();
-  tenure_.keep_vigil({.period = std::max<Duration>(busy_ ? 200ms : 400ms, pace.beat()),
-                      .reached = nodes_ ? nodes_->with_sound_disks() : 0,
-                      .nodes = pace.nodes,
-                      .yielding = is_slow() || book_.cannot_load() || cannot_write});
+  keep_vigil();
   tenure_.call_roll();
   roster_.tick();
   if (nodes_) book_.tick();
@@ -243,6 +264,7 @@ void Coordinator::pulse() {
   for (auto& [id, supervisor] : supervisors_) {
     if (!supervisor.is_traced() || !beat.knows_jobs) continue;
     beat.traced.push_back({supervisor.status(), supervisor.pulse(nodes_->census())});
+    beat.traced.back().status.printed.clear();
     // To fetch definitions for absent nodes too would keep pushing seeds out of the book's cache.
     if (supervisor.have_all_started(nodes_->view())) continue;
     if (SharedBytes bytes = book_.definition(id)) {

@@ -13,6 +13,7 @@ class Coordinator final : private Nodes::Listener {
   Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self, Epoch epoch,
               membership::View inherited, Duration inherited_strain, const Renewal& renewal);
 
+  void set_own_strain(Duration strain) { own_strain_ = strain; }  // for the vigil
   void on_bundle(Bundle bundle);
   void on_request(platform::Peer from, Request request);
   void on_deed(FetchedDeed fetched);
@@ -33,6 +34,7 @@ class Coordinator final : private Nodes::Listener {
   void on_standing_change(NodeId node) override;
   void on_hosts_change() override;
 
+  void keep_vigil();
   void pulse_soon();
   void pulse();
   void follow_roster();
@@ -77,9 +79,10 @@ class Coordinator final : private Nodes::Listener {
   Duration began_at_{}, busy_at_{}, repaired_at_{};
   std::uint64_t unrepaired_ = 0;     // shards of done jobs that lacked a copy, at the last pulse
   std::uint64_t last_deletion_ = 0;  // the version of the bulletin that has it
-  platform::Instant pulsed_at_;
-  bool hurrying_ = false, deeds_changed_ = false;
-  std::unique_ptr<platform::Alarm> pulse_alarm_;
+  Duration own_strain_{};
+  platform::Instant pulsed_at_, judged_at_{};
+  bool hurrying_ = false, deeds_changed_ = false, has_accusations_ = false;
+  std::unique_ptr<platform::Alarm> pulse_alarm_, vigil_alarm_;
 };
 
 }  // namespace tidewright::control

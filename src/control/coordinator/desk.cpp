@@ -54,6 +54,8 @@ void Desk::on_request(platform::Peer from, Request request) {
     if (!refuse(ticket, question)) reply(ticket, not_now("the cluster is still starting"), false);
   } else if (const auto* submission = std::get_if<ask::Submit>(&question)) {
     submission->is_withdrawn ? withdraw(ticket, submission->job) : submit(ticket, *submission);
+  } else if (const auto* offer = std::get_if<ask::Offer>(&question)) {
+    consider(ticket, *offer);
   } else if (const auto* sought = std::get_if<ask::Find>(&question)) {
     reply(ticket, find(sought->key));
   } else if (const auto* upload = std::get_if<ask::DropSeeds>(&question)) {
@@ -74,6 +76,17 @@ void Desk::on_request(platform::Peer from, Request request) {
   } else if (!try_to_answer(ticket, question)) {
     wait(ticket, std::move(question));
   }
+}
+
+// Time that a job spends in line, or on its way into etcd, is not held against the cluster.
+void Desk::consider(const Ticket& ticket, const ask::Offer& offer) {
+  if (book_.find(offer.job) != nullptr)
+    return submit(ticket, {.job = offer.job, .key = offer.key, .backed_up = offer.backed_up});
+  if (!outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
+  if (book_.has(offer.job) && book_.is_busy(offer.job))
+    return reply(ticket, not_now("etcd is still writing this job"), true, true);
+  if (turns_.grant(offer.job, ticket.came_in, book_)) return reply(ticket, Wanted{});
+  reply(ticket, not_now("other jobs are being written to etcd"), true, true);
 }
 
 bool Desk::is_barred(const Question& question) const {

@@ -4,6 +4,7 @@
 
 #include "control/coordinator/departures.hpp"
 #include "control/coordinator/roll_call.hpp"
+#include "control/coordinator/upload_turns.hpp"
 
 namespace tidewright::control {
 
@@ -50,6 +51,8 @@ class Desk {
   void wait(const Ticket& ticket, Question question);
   void reply(const Ticket& ticket, Answer answer, bool confirmed = true, bool advancing = false);
 
+  void consider(const Ticket& ticket, const ask::Offer& offer);
+
   // In desk_changes.cpp.
   void submit(const Ticket& ticket, const ask::Submit& submission);
   void take_backed_up(const Ticket& ticket, const ask::Submit& submission);
@@ -90,6 +93,7 @@ class Desk {
   Departures departures_;
   std::vector<std::pair<Ticket, Question>> waiting_;
   std::map<JobId, RollCall> roll_calls_;
+  UploadTurns turns_;
 };
 
 }  // namespace tidewright::control

@@ -13,6 +13,8 @@ constexpr int slow_lateness_factor = 6;
 constexpr Duration stranded_max = 3s;
 constexpr Duration slow_hold = 2s, late_lately = 10s;
 constexpr std::uint32_t relapses_max = 4;
+constexpr Duration usual_round_trip = 25ms;   // through four busy event loops
+constexpr Duration lag_within_beats = 500ms;  // the beat grows no further, so the slack must
 
 // The greatest value once an eighth of them, and at least one, are left out.
 Duration typical(std::vector<Duration> values) {
@@ -55,6 +57,11 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
   if (node.heard_at == now && !node.back_since) node.back_since = now;
 }
 
+void Detector::answered(NodeId id, Duration round_trip) {
+  std::array<Duration, 2>& last = nodes_.at(id).round_trips;
+  last = {last[1], round_trip};
+}
+
 void Detector::stranded(NodeId id, bool is_stranded, Duration now) {
   std::optional<Duration>& since = nodes_.at(id).stranded_since;
   since = is_stranded ? std::optional(since.value_or(now)) : std::nullopt;
@@ -74,12 +81,13 @@ Duration Detector::late_for(NodeId id) const {
 }
 
 Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) {
-  std::vector<Duration> usual, worst, stalled, strains;
+  std::vector<Duration> usual, worst, stalled, strains, round_trips;
   std::size_t quiet = 0, slow = 0;
   for (const Node& node : nodes_) {
     if (node.standing == Standing::absent) continue;
     strains.push_back(Strain::faded(node.lateness.strain, now - node.heard_at));
     usual.push_back(node.lateness.usual);
+    round_trips.push_back(std::ranges::min(node.round_trips));
     worst.push_back(node.lateness.worst);
     stalled.push_back(node.lateness.stalled);
     if (node.is_held) ++slow;
@@ -94,7 +102,11 @@ Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) 
   // The system wakes idle processes first, so most of a crowd may be punctual while the busy ones starve.
   const std::size_t outliers = std::min(strains.size() / 2, std::max(strains.size() / 16, outliers_min));
   strain_ = climate.strain = strains.empty() ? 0s : strains[strains.size() - 1 - outliers];
-  slack_ = std::max(std::min(std::max(6 * lag, nodes_.at(self).lateness.strain), slack_max), strain_);
+  const auto median = round_trips.begin() + std::max<std::ptrdiff_t>(std::ssize(round_trips) - 1, 0) / 2;
+  std::ranges::nth_element(round_trips, median);
+  lag_ = round_trips.empty() ? 0s : std::max<Duration>(*median - usual_round_trip, 0s);
+  const Duration late = std::max(6 * std::max(lag, lag_ - lag_within_beats), nodes_.at(self).lateness.strain);
+  slack_ = std::max(std::min(late, slack_max), strain_);
   climate.witnessed_silence = std::max<Duration>(800ms, pace.detour() + pace.beat());
   // When many fall quiet at once, overload is likelier than death.
   if (quiet >= 3 && quiet * 4 > climate.alive)

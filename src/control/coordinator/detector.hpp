@@ -28,6 +28,8 @@ class Detector {
   }
   // A report has come by `relay`, from a node that last heard the pulse sent at `round`.
   void heard(NodeId node, NodeId relay, Duration round, Lateness lateness, Duration now, const Pace& pace);
+  // So long after it was sent, a pulse has been answered.
+  void answered(NodeId node, Duration round_trip);
   // Whether it finds no two disks for its chunks, though the cluster has them. It is then a poor home.
   void stranded(NodeId node, bool is_stranded, Duration now);
   // As Starvation finds. It is then slow, but that alone is no lateness, so its homes stay.
@@ -42,6 +44,7 @@ class Detector {
   // For Pace, as of the last judgement.
   Duration slack() const { return slack_; }
   Duration strain() const { return strain_; }
+  Duration lag() const { return lag_; }
 
  private:
   // Each offence within a minute of the last doubles the time to be served.
@@ -58,6 +61,7 @@ class Detector {
     std::optional<Duration> bypassed_at;  // while it is quiet: when a node behind it found another relay
     std::optional<Duration> back_since;   // while absent: heard without a break since then
     Lateness lateness;
+    std::array<Duration, 2> round_trips{};  // the last two. The shorter counts, so that a pause does not
     std::optional<Duration> stranded_since;
     std::map<NodeId, Duration> refused, unreached;  // by whom, and when they last said so
     Duration late_since{}, late_at{}, slow_at{};
@@ -81,7 +85,7 @@ class Detector {
   static Duration hold(const Node& node, const Climate& climate);
 
   std::vector<Node> nodes_;
-  Duration slack_{}, strain_{};
+  Duration slack_{}, strain_{}, lag_{};
 };
 
 }  // namespace tidewright::control

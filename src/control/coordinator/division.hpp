@@ -18,6 +18,9 @@ class Division {
   void report(NodeId node, const job::Workload& workload, const membership::View& view);
   void forget(NodeId node);
 
+  // It rises whenever the living nodes of the member's pool have all reported afresh.
+  std::uint32_t survey_of(std::uint32_t member) const { return parts_[pools_.of_member(member)].survey; }
+
   bool owes_first_cut(const membership::View& view);
   // For a pulse that is about to leave. With `only_present`, slow nodes lose their blocks whatever that
   // costs.

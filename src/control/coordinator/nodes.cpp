@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/cut_filter.hpp"
 #include "control/route.hpp"
 #include "membership/groups.hpp"
 #include "store/holders.hpp"
@@ -22,6 +23,17 @@ constexpr Duration useless_after = 3s, useful_after = 5s;
 constexpr std::size_t load_samples_max = 400;
 
 double total(const job::TimeSpent& time) { return time.busy() + time.idle; }
+
+// Every pulse repeats the other kinds for as long as they hold, so of those only the latest are kept.
+void add_to(Orders& unsent, Orders orders) {
+  constexpr std::size_t unsent_copies_max = 1024;
+  std::ranges::move(orders.trace, std::back_inserter(unsent.trace));
+  orders.trace = std::move(unsent.trace);
+  for (const store::CopyOrder& earlier : unsent.copy)
+    if (orders.copy.size() < unsent_copies_max && std::ranges::count(orders.copy, earlier) == 0)
+      orders.copy.push_back(earlier);
+  unsent = std::move(orders);
+}
 
 }  // namespace
 
@@ -183,12 +195,18 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   Line& line = lines_[node];
   const bool recognised = report.incarnation == view().members[node].incarnation;
   if (recognised && report.serial <= line.serial) return false;
-  line.relay = relay;
+  // What went by another way, or into a cut, is no longer in the way of the next pulse.
+  if (std::exchange(line.relay, relay) != relay || now - line.reported_at > pace_.silence()) line.window = {};
   line.reported_at = now;
   if (!recognised || report.epoch != epoch_) return false;
 
   line.serial = report.serial;
-  line.round = report.round;
+  if (std::exchange(line.round, report.round) < report.round) {
+    detector_.answered(node, now - report.round - report.held);
+    line.window.on_answer(report.round);
+    owes_orders_ |= !line.unsent.trace.empty();
+  }
+  note_cuts(line, report);
   if (report.round >= line.version_sent_in) line.version_sent = report.version;
   detector_.heard(node, relay, report.round, report.lateness, now, pace_);
   const bool cannot_store = std::ranges::any_of(
@@ -216,6 +234,17 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   return true;
 }
 
+// A cut is sent once, and again only if a later report shows that it did not arrive.
+void Nodes::note_cuts(Line& line, const Report& report) {
+  std::vector<CutsSent> cuts;
+  for (const job::Activity& activity : report.activities) {
+    const auto sent = std::ranges::find(line.cuts, activity.job, &CutsSent::job);
+    const bool is_on_its_way = sent != line.cuts.end() && sent->round > report.round;
+    cuts.push_back(is_on_its_way ? *sent : CutsSent{activity.job, activity.workload.cut});
+  }
+  line.cuts = std::move(cuts);
+}
+
 bool Nodes::on_inventory(const Report& report) {
   Line& line = lines_[report.node];
   if (report.inventory.base > line.inventory) return false;
@@ -237,6 +266,7 @@ bool Nodes::judge() {
   for (NodeId node = 0; node < facts_.size(); ++node) facts_[node].late_for = detector_.late_for(node);
   pace_.slack = detector_.slack();
   pace_.strain = detector_.strain();
+  pace_.lag = detector_.lag();
   for (const auto& [node, standing, reason] : verdicts) {
     membership::Member member = view().members[node];
     platform_.log.info("node {} ({}) is {}: {}", node, member.address, name_of(standing), reason);
@@ -260,12 +290,31 @@ std::uint64_t Nodes::base_of(NodeId node) const {
   return epoch_of(lines_[node].version_sent) == epoch_ ? lines_[node].version_sent : 0;
 }
 
-Directive Nodes::directive_for(NodeId node, Duration round, std::uint64_t page_end) {
+// The relay's window counts too, or its nodes could take turns at filling the link that they share.
+bool Nodes::may_pulse(NodeId node, NodeId relay, Duration now) {
+  if (node == self_) return true;
+  const auto is_open = [&](NodeId each) {
+    return lines_[each].window.is_open(now, pace_, calls_ * 131 + relay);
+  };
+  const bool shares_link = lines_[relay].relay == relay;
+  return is_open(node) && (!shares_link || is_open(relay)) &&
+         !links_.is_backed_up(view().members[relay].address);
+}
+
+Directive Nodes::directive_for(NodeId node, const Beat& beat, std::uint64_t page_end) {
   Line& line = lines_[node];
+  const Duration round = beat.round;
   Directive directive{node, view().members[node].incarnation, line.serial, line.inventory, base_of(node)};
   if (line.version_sent != page_end) {
     line.version_sent = page_end;
     line.version_sent_in = round;
+  }
+  directive.orders = std::exchange(line.unsent, {});
+  for (const Traced& traced : beat.traced) {
+    const auto sent = std::ranges::find(line.cuts, traced.status.id, &CutsSent::job);
+    directive.cuts_held.push_back(sent == line.cuts.end() ? 0 : sent->version);
+    const std::uint32_t version = traced.pulse.pools.version;
+    if (sent != line.cuts.end() && sent->version < version) *sent = {sent->job, version, round};
   }
   return directive;
 }
@@ -298,7 +347,9 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
   beat.epoch = epoch_;
   beat.round = now;
   beat.pace = pace_;
-  beat.reached = with_sound_disks();
+  beat.side = side();
+  const CutFilter cuts(std::move(beat));
+  owes_orders_ = false;
   // Calling the absent finds those that have lost track of the coordinator, even while etcd is down.
   const bool call = now - called_at_ > std::max<Duration>(500ms, 2 * pace_.beat());
   if (call) {
@@ -317,21 +368,26 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
       const NodeId node = groups.node(group, rank);
       const bool spoke = now - lines_[node].reported_at < pace_.silence();
       (view().alive(node) || spoke ? addressed : silent).push_back(node);
+      Orders& unsent = lines_[node].unsent;
+      if (!view().alive(node)) unsent = {};
+      auto given = orders.extract(node);
+      add_to(unsent, given ? std::move(given.mapped()) : Orders());
     }
     if (call && !silent.empty()) addressed.push_back(silent[calls_ % silent.size()]);
     for (const NodeId node : addressed) {
+      const NodeId relay = relay_for(node, gatherer, now);
+      if (!may_pulse(node, relay, now)) continue;
       const auto [page, is_new] = page_ends.try_emplace(base_of(node));
       if (is_new) page->second = editor_.page_end(page->first);
-      Directive directive = directive_for(node, now, page->second);
-      if (const auto found = orders.find(node); found != orders.end())
-        directive.orders = std::move(found->second);
-      by_relay[{relay_for(node, gatherer, now), page->second}].push_back(std::move(directive));
+      by_relay[{relay, page->second}].push_back(directive_for(node, cuts.without_cuts(), page->second));
     }
   }
 
   for (auto& [way, directives] : by_relay) {
     const std::uint64_t base = std::ranges::min_element(directives, {}, &Directive::base)->base;
-    Pulse pulse{.beat = beat, .news = editor_.since(base), .directives = std::move(directives)};
+    for (const Directive& directive : directives) lines_[directive.node].window.on_sent(now);
+    Pulse pulse{.beat = cuts.beat_for(directives), .news = editor_.since(base)};
+    pulse.directives = std::move(directives);
     add_definitions(pulse, definitions);
     links_.send(view().members[way.first].address, std::move(pulse));
   }
@@ -350,7 +406,7 @@ void Nodes::send(Relayed message) {
 template void Nodes::send(Filing);
 template void Nodes::send(Listing);
 
-std::uint32_t Nodes::with_sound_disks() const {
+Side Nodes::side() const {
   std::uint32_t count = 0;
   for (NodeId node = 0; node < facts_.size(); ++node) {
     // A full disk is tried again now and then, and has no fault meanwhile.
@@ -358,7 +414,7 @@ std::uint32_t Nodes::with_sound_disks() const {
         !view().members[node].has_useless_disk)
       ++count;
   }
-  return count;
+  return {static_cast<std::uint32_t>(alive_), trouble().empty() ? count : std::min(count, 1U)};
 }
 
 bool Nodes::all_ready() const {

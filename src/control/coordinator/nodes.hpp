@@ -7,6 +7,7 @@
 #include "control/coordinator/census.hpp"
 #include "control/coordinator/detector.hpp"
 #include "control/coordinator/homes.hpp"
+#include "control/coordinator/pulse_window.hpp"
 #include "control/coordinator/roster.hpp"
 #include "control/coordinator/starvation.hpp"
 #include "control/links.hpp"
@@ -38,7 +39,7 @@ class Nodes {
   Census census() const { return {view(), facts_, ring_, watch_.now(), pace_}; }
   Duration own_lateness_lasted() const { return detector_.late_for(self_); }
   std::size_t alive() const { return alive_; }
-  std::uint32_t with_sound_disks() const;  // of those alive
+  Side side() const;
 
   void presume_strain(Duration strain) { detector_.presume_strain(strain); }
   // The roster has new addresses. Their nodes are absent until they join.
@@ -53,8 +54,11 @@ class Nodes {
   bool on_inventory(const Report& report);
   // Updates the view and the slack. Returns whether the view changed.
   bool judge();
-  // Sends a pulse to every node that is alive or has just spoken, and now and then to those that are not.
+  // Sends a pulse to every node that is alive or has just spoken, and now and then to those that are not. One
+  // that is behind with its answers is left out, and gets its orders with a later pulse.
   void send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders, bool busy);
+  // Since the last pulse, a node whose orders were kept back has caught up.
+  bool owes_orders() const { return owes_orders_; }
 
   // A Filing or a Listing, by way of its nodes' relays.
   template <class Relayed>
@@ -76,6 +80,11 @@ class Nodes {
   LoadHistory load_history() const { return {{load_.begin(), load_.end()}}; }
 
  private:
+  struct CutsSent {
+    JobId job = 0;
+    std::uint32_t version = 0;
+    Duration round{};
+  };
   struct Line {
     NodeId relay = no_node;  // by which its last report came
     Duration checking_since{}, reported_at{};
@@ -91,6 +100,9 @@ class Nodes {
     std::map<JobId, Duration> definitions_sent_in;  // rounds
     Duration round{};                               // the last that it heard
     job::TimeSpent sampled;
+    PulseWindow window;
+    Orders unsent;
+    std::vector<CutsSent> cuts;  // of the jobs that it has started
   };
   void post(NodeId node, membership::Member member);
   void let_in(NodeId node, membership::Member member);
@@ -98,7 +110,9 @@ class Nodes {
   void recount();
   NodeId relay_for(NodeId node, NodeId gatherer, Duration now) const;
   std::uint64_t base_of(NodeId node) const;
-  Directive directive_for(NodeId node, Duration round, std::uint64_t page_end);
+  static void note_cuts(Line& line, const Report& report);
+  bool may_pulse(NodeId node, NodeId relay, Duration now);
+  Directive directive_for(NodeId node, const Beat& beat, std::uint64_t page_end);
   void add_definitions(Pulse& pulse, const std::vector<Definition>& definitions);
 
   platform::Platform platform_;
@@ -118,6 +132,7 @@ class Nodes {
   store::Ring ring_;
   Duration last_join_at_{}, called_at_{}, sampled_at_{};
   std::size_t calls_ = 0;
+  bool owes_orders_ = false;
   std::deque<LoadHistory::Sample> load_;
 };
 

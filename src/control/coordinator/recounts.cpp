@@ -5,6 +5,9 @@ namespace {
 
 // Nodes do not answer a survey at the same instant, so a particle that hops can slip through one.
 constexpr std::uint32_t deserted_surveys_min = 3;
+// But a leg that a known loss has touched is expected not to balance, and one whole survey will do. The first
+// may have begun before the leg was deserted.
+constexpr std::uint32_t deserted_surveys_after_a_loss = 2;
 constexpr Duration quiet_min = 300ms;
 // A leg that was spoilt this often is stepped where it is released, so that no link can lose its particles.
 // Every other such attempt does without what the nodes have kept, which may not be getting through either.
@@ -72,6 +75,9 @@ std::map<std::uint32_t, job::Summing> Recounts::summing(const Catalog& catalog,
 bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Catalog& catalog,
                       const Census& census, const Survey& survey) {
   Member& state = members_[member];
+  const Survey::Pool pool = survey.of(member);
+  if (pool.is_calling_roll && survey.foremost.contains(member))
+    state.spoilt_until = std::max(state.spoilt_until, outline_.leg_of(survey.foremost.at(member)) + 1);
   std::uint32_t leg = outline_.legs(), news = 0;
   for (const auto& [part, home] : homes) leg = std::min(leg, home.progress.leg);
   for (const auto& [part, home] : homes)
@@ -106,7 +112,7 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
 
   const auto oldest = survey.frontier.find(member);
   if (!is_quiet || (oldest != survey.frontier.end() && outline_.leg_of(oldest->second) <= leg)) {
-    state.deserted_from_survey = survey.number;
+    state.deserted_from_survey = pool.number;
     state.deserted_since = census.now;
   }
   const int backoff = 1 << std::min<std::uint32_t>(state.attempts, 5);
@@ -114,8 +120,12 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
   const bool forsaken =
       std::min(census.now - state.quiet_since, survey.still) >= job::stillness_borne(state.silences);
   state.silences += forsaken ? 1 : 0;
-  const bool due = forsaken || (survey.number - state.deserted_from_survey >= deserted_surveys_min &&
-                                census.now - state.deserted_since >= quiet_min * backoff + census.pace.slack);
+  // Surveys wait for every late node of the pool, so no other allowance is made for lateness.
+  const std::uint32_t surveys = pool.number - state.deserted_from_survey;
+  const bool is_explained = leg < state.spoilt_until && !pool.is_calling_roll && state.attempts == 0;
+  const bool due =
+      forsaken || (is_explained && surveys >= deserted_surveys_after_a_loss) ||
+      (surveys >= deserted_surveys_min && census.now - state.deserted_since >= quiet_min * backoff);
   if (due)
     state.deserted_until = std::min(
         stored_until, oldest == survey.frontier.end() ? stored_until : outline_.leg_of(oldest->second));
@@ -147,7 +157,8 @@ bool Recounts::has_wave_passed(std::uint32_t member, const Census& census, const
   const auto oldest = survey.frontier.find(member);
   const std::uint32_t last = state.awaits_ends ? state.recount.leg + state.recount.legs - 1 : state.leg;
   if (oldest == survey.frontier.end() || outline_.leg_of(oldest->second) > last)
-    return survey.number - state.wave_survey >= 2;  // the first may have begun before its orders came
+    return survey.of(member).number - state.wave_survey >=
+           2;  // the first may have begun before its orders came
   return std::min(census.now - state.wave_at, survey.still) >= job::stillness_borne(0);
 }
 
@@ -181,7 +192,7 @@ void Recounts::begin(std::uint32_t member, const HomesByPart& homes, std::size_t
   state.orders_left = state.recount.legs * outline_.shards_per_member();
   state.awaits_ends = true;
   state.wave_left = 0;
-  state.wave_survey = survey.number;
+  state.wave_survey = survey.of(member).number;
   state.wave_at = census.now;
 
   state.alive.clear();
@@ -209,7 +220,7 @@ void Recounts::reconcile(const Catalog& catalog, const Census& census, const Sur
       continue;
     if (state.wave_left == 0) state.wave_left = wave_size(census, summed.size());
     state.awaits_ends = false;
-    state.wave_survey = survey.number;
+    state.wave_survey = survey.of(member).number;
     state.wave_at = census.now;
     order(member, catalog, census, seeds, orders);
   }

@@ -8,10 +8,15 @@ namespace tidewright::control {
 
 class Recounts {
  public:
-  // What the living nodes last said together.
+  // What the living nodes last said together. A member waits only for those of its own pool.
   struct Survey {
-    std::uint32_t number = 0;
-    job::Frontier frontier;
+    struct Pool {
+      std::uint32_t number = 0;      // as Division::survey_of() gives it
+      bool is_calling_roll = false;  // after a loss
+    };
+
+    std::function<Pool(std::uint32_t member)> of;
+    job::Frontier frontier, foremost;
     Duration still{};  // as in job::Pulse
   };
 
@@ -47,6 +52,7 @@ class Recounts {
     // The oldest leg that does not balance, and since when nothing has come for it, or no node has had it.
     std::uint32_t leg = 0, news = 0, deserted_from_survey = 0;
     std::uint32_t deserted_until = 0;  // the particles had left every leg before this, at the last recount
+    std::uint32_t spoilt_until = 0;    // no particle had reached this leg when its pool last knew of a loss
     Duration quiet_since{}, deserted_since{};
   };
 

@@ -19,6 +19,9 @@ class Rolls {
 
   // Whether the next pulse will begin a stage.
   bool is_due(const Census& census, const placement::Pools& pools) const;
+  bool is_calling(std::uint32_t pool) const {
+    return pool < calls_.size() && calls_[pool].roll.stage != job::Roll::Stage::none;
+  }
   std::vector<job::Roll> for_pulse(const Census& census, const placement::Pools& pools);
 
  private:

@@ -308,9 +308,15 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
               job_id_text(recorded_.id), placed, outline_.shards());
   }
   rolls_.note_homes_placed(census.view);
-  if (outline_.plan.sum_parts > 0 && unfit_.blocker(census.view).kind != Blocker::Kind::job)
-    recounts_.reconcile(catalog_, census, {survey_, occupancy(census.view).frontier(), headway_.still_for()},
-                        seeds, orders);
+  if (outline_.plan.sum_parts == 0 || unfit_.blocker(census.view).kind == Blocker::Kind::job) return;
+  const auto pool_of = [&](std::uint32_t member) {
+    const std::uint32_t pool = division_.pools(census.view).of_member(member);
+    return Recounts::Survey::Pool{division_.survey_of(member), rolls_.is_calling(pool)};
+  };
+  const job::Occupancy occupied = occupancy(census.view);
+  recounts_.reconcile(catalog_, census,
+                      {pool_of, occupied.frontier(), occupied.foremost(), headway_.still_for()}, seeds,
+                      orders);
 }
 
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
@@ -549,10 +555,7 @@ bool Supervisor::owes_limits(const membership::View& view) const {
 }
 
 job::Pulse Supervisor::pulse(const Census& census) {
-  if (is_surveyed(census)) {
-    ++survey_;
-    survey_began_at_ = census.now;
-  }
+  if (is_surveyed(census)) survey_began_at_ = census.now;
   job::Pulse pulse{.pools = division_.review(unfit_.apply_to(census), unfit_.is_any(census.view))};
   pulse.still_s = static_cast<std::uint32_t>(headway_.still_for() / 1s);
   pulse.occupancy = occupancy(census.view);

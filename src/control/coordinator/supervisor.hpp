@@ -184,7 +184,6 @@ class Supervisor {
   std::uint64_t legs_traced_max_ = 0;
   Division division_{recorded_.id, outline_, log_};
   job::LegLimits limits_sent_;
-  std::uint32_t survey_ = 0;  // of all the pools at once
   Duration survey_began_at_{}, walked_at_{};
   std::map<NodeId, Node> nodes_;  // that have started the job
   std::set<NodeId> troubled_;     // of those

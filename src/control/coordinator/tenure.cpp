@@ -91,12 +91,17 @@ void Tenure::call_roll() {
   });
 }
 
-void Tenure::keep_vigil(const Vigil& vigil) {
+void Tenure::keep_vigil(Vigil vigil) {
   const platform::Instant now = platform_.clock.now();
   if (writing_vigil_ || now < vigil_due_) return;
   writing_vigil_ = true;
   vigil_due_ = now + vigil.period * 3 / 4;
-  commit({.put = {{keys::vigil, wire::encode(vigil)}}}, [this](Result<Revision>) { writing_vigil_ = false; });
+  vigil.write_time = std::ranges::max(write_times_);
+  commit({.put = {{keys::vigil, wire::encode(vigil)}}},
+         [this, began = watch_.now()](const Result<Revision>&) {
+           writing_vigil_ = false;
+           write_times_[vigils_++ % write_times_.size()] = watch_.now() - began;
+         });
 }
 
 }  // namespace tidewright::control

@@ -18,8 +18,8 @@ class Tenure {
   void get(const std::string& prefix, std::function<void(const Result<Entries>&)> done);
   // An unmet expectation is an error too. After any error the commit may or may not have happened.
   void commit(platform::Registry::Transaction transaction, std::function<void(Result<Revision>)> done);
-  // Rewrites the vigil if it is due.
-  void keep_vigil(const Vigil& vigil);
+  // Rewrites the vigil if it is due, and adds its `write_time`.
+  void keep_vigil(Vigil vigil);
 
   // Asks each member of the registry for a sign of life, if that is due.
   void call_roll();
@@ -57,6 +57,8 @@ class Tenure {
   unsigned overtaken_ = 0;           // large writes that failed so, in a row
   std::size_t overtaken_bytes_ = 0;  // of the least of them. A smaller one's success proves nothing
   Duration answered_at_;
+  std::array<Duration, 8> write_times_{};  // of the last vigils
+  std::size_t vigils_ = 0;
   platform::Instant held_at_, checked_at_ = held_at_, vigil_due_, check_due_ = vigil_due_;
   std::optional<Duration> roll_due_ = Duration();  // nothing while one is being called
   std::vector<std::string> members_lacking_;

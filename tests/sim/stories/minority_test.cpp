@@ -7,7 +7,7 @@ namespace {
 
 std::uint32_t strength(const Stage& stage) {
   const auto vigil = stage.world.registry.peek(control::keys::vigil);
-  return wire::decode<control::Vigil>(vigil.at(0).value).value().reached;
+  return wire::decode<control::Vigil>(vigil.at(0).value).value().side.writable;
 }
 
 // All but the last two nodes have full disks and cannot hear those two. The job comes only afterwards, since
@@ -49,8 +49,7 @@ TEST(Minority, TheOnlySideWithRoomGetsATurn) { expect_a_turn_for_the_last_two_of
 TEST(Minority, TheOnlySideWithRoomGetsATurnInALargeCluster) { expect_a_turn_for_the_last_two_of(70); }
 
 // The larger side has room on only one of its two hosts, and a second host is always waited for.
-// sim-10, which is open. test_stalling_seeds.py expects it to fail.
-TEST(Minority, DISABLED_AMajorityThatCannotStoreGivesWay) {
+TEST(Minority, AMajorityThatCannotStoreGivesWay) {
   Scenario scenario = plain_scenario({"a", "a", "a", "a", "b", "c", "d"});
   EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
     stage.world.after(1500ms, [=] {

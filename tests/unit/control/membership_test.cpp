@@ -295,7 +295,7 @@ TEST(Election, OnlyNewVigilsProveALivingNamesake) {
   const auto put = [&](const std::string& key, const auto& value) {
     ASSERT_TRUE(world.registry.commit({.put = {{key, wire::encode(value)}}}));
   };
-  const Vigil vigil{.period = 1h, .reached = 2, .nodes = 2};
+  const Vigil vigil{.period = 1h, .side = {2, 2}, .nodes = 2};
   put(keys::lead, Lead{"host:1", 77});
   put(keys::vigil, vigil);
   Watch watch(process.clock);
