@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "platform/backoff.hpp"
+
 namespace tidewright::backup {
 namespace {
 
@@ -11,7 +13,8 @@ using namespace std::chrono_literals;
 using platform::Duration;
 
 constexpr std::size_t asked_bytes_max = 8 * MiB, asked_min = 3, asked_max = 128, held_bytes_max = 32 * MiB;
-constexpr Duration first_silence_max = 1s, busy_for = 2ms, located_every = 1s, patience = 1min;
+constexpr platform::Backoff silence_borne{1s, 16s};
+constexpr Duration busy_for = 2ms, located_every = 1s, patience = 1min;
 
 }  // namespace
 
@@ -44,6 +47,11 @@ std::vector<platform::Peer> Fetcher::holders_of(std::uint64_t number, const Want
 
 // A shard is read from one holder, where its legs lie near each other, unless that one is busy or silent.
 void Fetcher::ask(std::uint64_t number, Wanted& wanted) {
+  // Chunks queue behind each other on a slow link, and to ask another holder would only lengthen that queue.
+  if (wanted.holder && client_.connection().network().is_receiving(*wanted.holder)) {
+    wanted.due = waited_ + silence_borne.first;
+    return;
+  }
   if (const auto silent = std::exchange(wanted.holder, std::nullopt)) {
     ++silences_[*silent];
     ++wanted.silences;
@@ -56,7 +64,7 @@ void Fetcher::ask(std::uint64_t number, Wanted& wanted) {
   std::ranges::rotate(holders, holders.begin() + turn);
   wanted.holder = std::ranges::min(holders, {}, [this](platform::Peer peer) { return silences_[peer]; });
   const bool is_sent = store::send(network_, *wanted.holder, store::Fetch{key, number + 1});
-  wanted.due = waited_ + (is_sent ? first_silence_max * (1 << std::min(wanted.silences / 2, 4U)) : 20ms);
+  wanted.due = waited_ + (is_sent ? silence_borne.after(wanted.silences / 2, number) : 20ms);
 }
 
 void Fetcher::on_message(platform::Peer from, store::Message message) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "platform/backoff.hpp"
+
 namespace tidewright::backup {
 namespace {
 
@@ -9,9 +11,10 @@ using namespace std::chrono_literals;
 using platform::Duration;
 using Kind = store::Verdict::Kind;
 
-constexpr std::size_t pending_max = 1024, pending_bytes_max = 24 * MiB;
+constexpr std::size_t pending_max = 1024, pending_bytes_min = 256 * KiB, pending_bytes_max = 24 * MiB;
 constexpr Duration swept_every = 10ms, asked_after = 500ms, asked_again_after = 30ms;
-constexpr Duration silence_max = 3s, delivery_time_max = 15s, looked_every = 1s, patience = 30s;
+constexpr Duration delivery_time_max = 15s, looked_every = 1s, patience = 30s, window_time = 1s;
+constexpr platform::Backoff silence_borne{3s, 12s}, questions{asked_after, 2s, 2};
 
 }  // namespace
 
@@ -44,17 +47,28 @@ void Sender::put(Pending& pending, NodeId node) {
   delivery.due = waited_ + (is_sent ? asked_after : asked_again_after);
 }
 
+std::size_t Sender::window_bytes() {
+  while (!lately_stored_.empty() &&
+         (waited_ - lately_stored_.front().first > window_time || lately_stored_.size() > pending_max * 16)) {
+    lately_stored_bytes_ -= lately_stored_.front().second;
+    lately_stored_.pop_front();
+  }
+  return std::min(pending_bytes_min + lately_stored_bytes_, pending_bytes_max);
+}
+
 // False if the deliveries under way cannot be enough.
 bool Sender::advance(Pending& pending) {
   std::vector<NodeId> planned = pending.holders;
   for (auto& [node, delivery] : pending.deliveries) {
-    if (waited_ - std::max(delivery.began, heard_at_[node]) > silence_max ||
-        waited_ - delivery.began > delivery_time_max)
-      shunned_.insert(node);
+    const Duration since = std::max(delivery.began, moved_at_[node]);
+    const bool is_silent = waited_ - std::max(since, heard_at_[node]) > silence_borne.after(silences_, node);
+    if (is_silent && !shunned_.contains(node)) ++silences_;
+    if (is_silent || waited_ - since > delivery_time_max) shunned_.insert(node);
     if (shunned_.contains(node)) continue;
     planned.push_back(node);
     if (delivery.due > waited_) continue;
-    delivery.due = waited_ + asked_after;
+    if (network_.is_leaving(peer_of(node))) moved_at_[node] = stored_at_ = waited_;
+    delivery.due = waited_ + questions.after(++delivery.questions, node);
     pending.ticket.to = node;
     pending.ticket.attempt = delivery.attempt;
     store::send(network_, peer_of(node), store::Ask{pending.ticket});
@@ -86,6 +100,8 @@ void Sender::on_message(platform::Peer, store::Message message) {
     if (std::ranges::count(pending.holders, node) == 0) pending.holders.push_back(node);
     if (!store::stored_twice(view_, pending.holders, ring_.spread())) return;
     pending_bytes_ -= pending.chunk.size();
+    lately_stored_bytes_ += lately_stored_.emplace_back(waited_, pending.chunk.size()).second;
+    silences_ = 0;
     pending_.erase(found);
     stored_at_ = waited_;
     return;
@@ -139,7 +155,7 @@ Result<> Sender::add(SharedView chunk) {
       pending_[header.key] = {
           std::move(chunk),
           {.key = header.key, .fingerprint = header.fingerprint, .bytes = header.bytes, .confirmed = true}});
-  return wait_until_below(pending_max, pending_bytes_max);
+  return wait_until_below(pending_max, window_bytes());
 }
 
 }  // namespace tidewright::backup
