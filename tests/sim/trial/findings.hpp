@@ -18,6 +18,7 @@ enum class Promise {
   ends_once_healed,
   copies_made_again,
   storage_freed,
+  calm_afterwards,
   repeatable,  // the same seed gives the same trace
 };
 

@@ -5,6 +5,7 @@
 #include "client/results.hpp"
 #include "control/inventory_feed.hpp"
 #include "sim/cluster/begun.hpp"
+#include "sim/trial/calm.hpp"
 #include "sim/trial/cut_watcher.hpp"
 #include "sim/trial/drainer.hpp"
 #include "sim/trial/loss_watcher.hpp"
@@ -22,7 +23,7 @@ using control::JobState;
 using Cue = Saboteur::Cue;
 
 // Virtual time. A job alone takes a few seconds, and the longest of the cluster's timeouts is a minute.
-constexpr Duration storm_max = 10min, recovery_max = 3min;
+constexpr Duration storm_max = 10min, recovery_max = 3min, calm_within = 1min;
 
 class Trial {
  public:
@@ -97,6 +98,7 @@ class Trial {
                                 : "jobs ended later");
     wreck();
     inspect();
+    demand_calm();
     judge_.close();
     if (!findings_.sound()) describe_breach();
     if (cluster_.effort().steps > scenario_.steps()) findings_.mark("seeds in which steps were repeated");
@@ -251,6 +253,16 @@ class Trial {
                  "copies to be made");
     await_slowly([&] { return deleted_jobs_are_gone(); }, Promise::storage_freed,
                  "a deleted job to be erased");
+  }
+
+  // A story may have cut links for good, which the saboteur does not know of.
+  void demand_calm() {
+    if (!findings_.sound()) return;
+    bool lasts = !stormy_;
+    for (std::size_t node = 0; node < cluster_.size(); ++node) lasts |= saboteur_.is_lost(node);
+    const std::string wrong =
+        await_calm({world_, cluster_, onlooker_, durability_, users_}, lasts, calm_within);
+    if (!wrong.empty()) findings_.breach(Promise::calm_afterwards, "a minute after all has ended, " + wrong);
   }
 
   bool verify(client::Client& client, JobId id) {

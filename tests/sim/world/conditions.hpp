@@ -15,6 +15,8 @@ struct NetworkConditions {
   double bytes_per_second = 1.25e9;
   std::size_t socket_bytes = 256 * KiB;  // what the kernels hold, before a queue forms
   std::size_t queue_bytes_max = 32 * MiB;
+  // A connection is reset if a frame goes unacknowledged for this long. If it is 0, that time is drawn.
+  Duration unacknowledged_max{};
   double loss_chance = 0;     // of a frame vanishing with nobody told
   double reorder_chance = 0;  // of a frame being held back while others pass it
   Duration frame_cpu{};       // half is charged to each end

@@ -30,6 +30,19 @@ void Fabric::mend(std::size_t from, std::size_t to) {
   if (const auto found = cuts_.find({from, to}); found != cuts_.end()) cuts_.erase(found);
 }
 
+void Fabric::put_behind(Tunnel tunnel, const std::vector<std::size_t>& machines) {
+  const auto shared = std::make_shared<Tunnel>(tunnel);
+  for (const std::size_t machine : machines) sockets_[machine].tunnel = shared;
+}
+
+Duration Fabric::pass(std::size_t from, std::size_t to, std::size_t packets) {
+  Tunnel *const out = sockets_[from].tunnel.get(), *const in = sockets_[to].tunnel.get();
+  if (out == in) return {};
+  const Duration now = scheduler_.now();
+  return (out ? out->pass(Tunnel::Way::out, packets, now) : 0s) +
+         (in ? in->pass(Tunnel::Way::in, packets, now) : 0s);
+}
+
 struct Network::Frame {
   Channel channel;
   Bytes bytes;
@@ -49,7 +62,8 @@ struct Network::Connection {
   };
   std::array<End, 2> ends;
   bool open = true;
-  Duration last_used{};
+  Duration last_used{}, ready_at{};  // the latter, once its handshake is through
+  Duration round_trip{};             // in tunnels, as last measured
 
   End& end_of(const Network* network) { return ends[ends[0].network == network ? 0 : 1]; }
   End& other_than(const Network* network) { return ends[ends[0].network == network ? 1 : 0]; }
@@ -87,14 +101,19 @@ Network::SharedConnection Network::connect(Peer to) {
   if (const auto found = connections_.find(to); found != connections_.end()) return found->second;
   if (to >= first_client_peer) return nullptr;  // only a client can make its connection
   TW_CHECK(to > 0 && to <= fabric_.sockets_.size());
-  const auto refused = refused_until_.find(to);
-  if (refused != refused_until_.end() && fabric_.scheduler_.now() < refused->second) return nullptr;
+  if (refuses(to)) return nullptr;
 
   Network* const listener = fabric_.sockets_[to - 1].listener;
   const auto connection = std::make_shared<Connection>();
   connection->ends[0] = {this, machine_, to};
   connection->ends[1] = {listener, to - 1,
                          listens_ ? machine_ + 1 : first_client_peer + fabric_.client_connections_++};
+  const std::size_t there = to - 1;
+  if (fabric_.is_open(machine_, there)) {
+    connection->round_trip = fabric_.pass(machine_, there, Tunnel::handshake_packets) +
+                             fabric_.pass(there, machine_, Tunnel::handshake_packets);
+    connection->ready_at = fabric_.scheduler_.now() + 2 * connection->round_trip;
+  }
   // A new connection takes the place of one that the listener has not yet found to be dead.
   if (listener && listener != this) {
     const Peer self = connection->ends[1].calls_the_other;
@@ -133,6 +152,14 @@ void Network::transmit(const SharedConnection& connection, Frame frame) {
     }
     arrival += time_on_the_way(other, scaled(1ns, frame.size * conditions.aside_byte_ns[lane]));
   }
+  // Behind a cut, a connection sends next to nothing. What it has kept passes the tunnel afterwards.
+  if (const std::size_t there = connection->other_than(this).machine; fabric_.is_open(machine_, there)) {
+    const Duration wait = fabric_.pass(machine_, there, Tunnel::packets_of(frame.size));
+    connection->round_trip = wait + fabric_.pass(there, machine_, 1);
+    arrival += std::max(wait, connection->ready_at - now);
+    if (conditions.unacknowledged_max > 0s && connection->round_trip > conditions.unacknowledged_max)
+      fabric_.scheduler_.after(conditions.unacknowledged_max, [this, connection] { reset(connection); });
+  }
   arrival = mine.last_arrival[lane] = std::max(arrival, mine.last_arrival[lane]);
   if (fabric_.dice_.chance(conditions.reorder_chance)) arrival += fabric_.dice_.any_scale(1ms, 2s);
   fabric_.scheduler_.after(arrival - now, [this, connection, frame = std::move(frame)]() mutable {
@@ -158,7 +185,9 @@ void Network::arrive(const SharedConnection& connection, Frame frame) {
     return hand_over(connection, std::move(frame));
   }
   stalled.push_back(std::move(frame));
-  if (stalled.size() == 1) retransmit(connection, first_retransmission, fabric_.dice_.any_scale(1s, 30s));
+  if (stalled.size() > 1) return;
+  const Duration shipped = fabric_.conditions_.unacknowledged_max;
+  retransmit(connection, first_retransmission, shipped > 0s ? shipped : fabric_.dice_.any_scale(1s, 30s));
 }
 
 void Network::retransmit(const SharedConnection& connection, Duration backoff, Duration patience) {
@@ -166,6 +195,7 @@ void Network::retransmit(const SharedConnection& connection, Duration backoff, D
     if (!connection->open) return;
     const std::size_t there = connection->other_than(this).machine;
     if (fabric_.is_open(machine_, there) && fabric_.sockets_[there].powered) {
+      fabric_.pass(machine_, there, Tunnel::handshake_packets);
       for (Frame& frame : std::exchange(connection->end_of(this).stalled, {})) {
         if (connection->open) hand_over(connection, std::move(frame));
       }
@@ -245,6 +275,18 @@ void Network::stop() {
     const Duration delay = fabric_.dice_.between(Duration{}, 4 * fabric_.conditions_.latency);
     fabric_.scheduler_.after(delay, [this, dead = connection] { reset(dead); });
   }
+}
+
+bool Network::refuses(Peer peer) const {
+  const auto refused = refused_until_.find(peer);
+  return refused != refused_until_.end() && fabric_.scheduler_.now() < refused->second;
+}
+
+Duration Network::round_trip(Peer peer) {
+  if (const auto found = connections_.find(peer); found != connections_.end())
+    return found->second->round_trip;
+  const std::shared_ptr<Tunnel>& own = fabric_.sockets_[machine_].tunnel;
+  return own ? own->round_trip(fabric_.scheduler_.now()) : 0s;
 }
 
 std::size_t Network::queued_bytes(Peer to) const {

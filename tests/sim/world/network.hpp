@@ -8,6 +8,7 @@
 #include "platform/network.hpp"
 #include "sim/world/conditions.hpp"
 #include "sim/world/event_loop.hpp"
+#include "sim/world/tunnel.hpp"
 
 namespace tidewright::sim {
 
@@ -27,6 +28,8 @@ class Fabric {
   void mend(std::size_t from, std::size_t to);
   void mend_all() { cuts_.clear(); }
   bool is_open(std::size_t from, std::size_t to) const { return !cuts_.contains({from, to}); }
+  // From now on, all that these machines and the others send each other passes the tunnel. So do their dials.
+  void put_behind(Tunnel tunnel, const std::vector<std::size_t>& machines);
 
   // Sees each frame as it is sent. It may change the frame, and drops it by returning false.
   std::function<bool(std::size_t from, std::size_t to, platform::Channel, Bytes& frame)> tap;
@@ -38,7 +41,11 @@ class Fabric {
   struct Socket {
     Network* listener = nullptr;
     bool powered = true;
+    std::shared_ptr<Tunnel> tunnel;
   };
+
+  // The time that those wait in the tunnels between two machines.
+  Duration pass(std::size_t from, std::size_t to, std::size_t packets);
 
   Scheduler& scheduler_;
   const NetworkConditions& conditions_;
@@ -66,6 +73,8 @@ class Network : public platform::Network {
   void listen(Channel channel, Receiver& receiver) override;
   Peer peer(std::string_view address) override { return fabric_.machine_at(address) + 1; }
   bool send(Peer to, Channel channel, Bytes frame) override;
+  bool refuses(Peer peer) const override;
+  Duration round_trip(Peer peer) override;
   std::size_t queued_bytes(Peer to) const override;
   std::size_t queued_on(Peer to, platform::Channel channel) const override;
   bool heard_from(Peer from) override;
