@@ -173,7 +173,8 @@ void Exchange::hurry(bool results_too) {
   now_ = platform_.clock.now();
   for (const NodeId node : linked_) {
     Link& link = *links_[node];
-    if (!link.has_urgent_letters() && !(results_too && link.waiting_bytes() > 0)) continue;
+    // Any other link would get an empty frame each time that a thread falls idle.
+    if (!link.can_send() || !(results_too || link.has_urgent_letters())) continue;
     // Even so, a link carries a bounded number of frames a second.
     const Instant soonest = link.last_sent() + batch_delay_ / (routes_.is_heavy(node) ? 4 : 1);
     if (soonest <= now_)

@@ -42,6 +42,12 @@ bool Link::has_full_batch() const {
   return false;
 }
 
+bool Link::can_send() const {
+  for (std::size_t lane = 0; lane < lane_count && !broken_; ++lane)
+    if (lanes_[lane].bytes > 0 && in_flight(lane) < credit_bytes) return true;
+  return false;
+}
+
 std::vector<Frame> Link::flush(NodeId self, const Load& load, bool probe, Instant now) {
   using Reply = FrameHeader::Reply;
   std::vector<Frame> frames;

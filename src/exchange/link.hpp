@@ -24,6 +24,7 @@ class Link {
   void wake_by(Instant due) { due_ = std::min(due_, due); }
   Instant due() const { return due_; }
   bool has_full_batch() const;
+  bool can_send() const;  // some letter that waits: the link is whole, and has credit for it
   bool has_urgent_letters() const { return urgent_; }
   // The frames that credit allows; one without letters if there is only an echo, a load or a probe.
   std::vector<Frame> flush(NodeId self, const Load& load, bool probe, Instant now);
