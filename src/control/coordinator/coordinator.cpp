@@ -115,7 +115,8 @@ void Coordinator::on_bundle(Bundle bundle) {
     judged_at_ = now;
     if (nodes_->judge()) pulse_soon();
   }
-  if (nodes_->owes_orders()) pulse_soon();
+  // Each report has only so much of an inventory, and the next follows the next pulse.
+  if (nodes_->owes_orders() || (!informed_ && nodes_->any_telling())) pulse_soon();
   if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();
   take_stock();
   const auto is_confirming = [this](const auto& job) { return desk_->is_confirming(job.first); };
@@ -329,10 +330,10 @@ void Coordinator::look_around() {
       inherited += census.view.alive(node) && census.nodes[node].joined_at == 0s ? 1 : 0;
     const bool was_running = 4 * inherited >= 3 * nodes_->alive() && inherited > 2;
     informed_ = (nodes_->all_ready() && (all_here || quiet || was_running)) ||
-                tenure > informed_within + census.pace.strain;
+                (tenure > informed_within + census.pace.strain && !nodes_->any_telling());
     if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.pace.nodes);
   }
-  outlook_.forming = !informed_ && tenure < forming_max;
+  outlook_.forming = !informed_ && (tenure < forming_max || nodes_->any_telling());
   outlook_.gathering =
       !informed_ || nodes_->any_checking() || census.now - nodes_->last_join_at() < stragglers_within;
   deeds_->review();

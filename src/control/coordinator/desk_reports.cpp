@@ -121,8 +121,9 @@ ClusterStatus Desk::cluster(JobId first_job) const {
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
     NodeStatus& shown = status.nodes.emplace_back(census.nodes[node].status);
     // Whoever adds a node may stop the others as soon as it is ready, and those must know of it by then.
+    // It needs a list of its own too, or with a new registry its deeds would await `forget --absent`.
     if (disks_.knows_jobs() && census.view.alive(node) && shown.disk.fault.empty())
-      shown.ready &= disks_.is_listed(node);
+      shown.ready &= disks_.is_listed(node) && census.nodes[node].has_synced_list;
   }
   if (!disks_.knows_jobs()) {
     if (!outlook_.registry_lost) status.trouble = disks_.trouble();

@@ -223,6 +223,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   facts_[node].cannot_store = cannot_store;
   facts_[node].deletions_noted = epoch_of(report.deletions_noted) == epoch_ ? report.deletions_noted : 0;
   facts_[node].etcd_room = report.etcd_room;
+  facts_[node].has_synced_list |= report.disk.list.is_synced && report.disk.list.version.serial > 0;
   NodeStatus& status = facts_[node].status;
   status.time_spent = report.time_spent;
   status.control_messages = report.control_messages;
@@ -250,6 +251,7 @@ bool Nodes::on_inventory(const Report& report) {
   if (report.inventory.base > line.inventory) return false;
   line.inventory = std::max(line.inventory, report.inventory.next);
   line.has_backlog = report.inventory.has_backlog || (line.has_backlog && !report.inventory.complete);
+  line.is_telling = report.inventory.next > report.inventory.base && !report.inventory.complete;
   if (report.inventory.complete) {
     facts_[report.node].as_of = report.round;
     facts_[report.node].status.ready = report.disk.checked && !report.inventory.has_backlog;
@@ -429,6 +431,16 @@ bool Nodes::any_checking() const {
   for (NodeId node = 0; node < facts_.size(); ++node) {
     if (view().alive(node) && !facts_[node].status.ready &&
         (lines_[node].has_backlog || now - lines_[node].checking_since < checking_max) &&
+        !facts_[node].steadiness.is_restless(now))
+      return true;
+  }
+  return false;
+}
+
+bool Nodes::any_telling() const {
+  const Duration now = watch_.now();
+  for (NodeId node = 0; node < lines_.size(); ++node) {
+    if (view().alive(node) && lines_[node].is_telling && facts_[node].as_of == 0s &&
         !facts_[node].steadiness.is_restless(now))
       return true;
   }

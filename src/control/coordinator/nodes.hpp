@@ -72,6 +72,8 @@ class Nodes {
   // Whether a living node is partway through such a backlog, so that jobs that have ended may seem to lack
   // chunks.
   bool any_backlog() const;
+  // Whether a living node is partway through its first account of the running jobs, which takes many reports.
+  bool any_telling() const;
   Duration last_join_at() const { return last_join_at_; }
   // Why no job can be finished with these nodes, or nothing.
   std::string trouble() const;
@@ -93,6 +95,7 @@ class Nodes {
     std::optional<Duration> disk_faulty_since;
     Duration disk_faulty_at{};
     std::uint64_t serial = 0, inventory = 0;
+    bool is_telling = false;          // its last delta was full
     bool has_backlog = false;         // or the last of one is still on its way
     bool lacks_only_backlog = false;  // it is not ready, but has told of all that running jobs need
     std::uint64_t version_sent = 0;
