@@ -1,5 +1,7 @@
 # Clang compiles the step, where it must give g++'s bits
 
+The analysis that this page describes has given way to [a closed set of steps](a-closed-set-for-clang.md). The part on vectors still holds.
+
 **The problem.** [Without g++'s vectorisers](passes-that-miscompile.md), a user's loop over a batch is scalar. It was 19 of the 51 ns of the main job's step.
 A prototype had clang 19 stand in for g++ altogether. It gave g++'s digests, but only because its jobs happened not to show where the two differ. A job's bits must not depend on which compilers its submitter has, and must stay those of 0.13.0.
 

@@ -38,7 +38,7 @@ add_custom_command(
 
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
 string(JOIN " " exact_names ${exact} ${exact_float} ${exact_long})
-set_source_files_properties(compile/sharing.cpp compile/effects.cpp PROPERTIES COMPILE_DEFINITIONS "TIDEWRIGHT_EXACT_FUNCTIONS=\"${exact_names}\"")
+set_source_files_properties(compile/sharing.cpp PROPERTIES COMPILE_DEFINITIONS "TIDEWRIGHT_EXACT_FUNCTIONS=\"${exact_names}\"")
 string(JOIN " " sound_passes ${TIDEWRIGHT_SOUND_PASSES})
 set_source_files_properties(compile/compiler.cpp PROPERTIES COMPILE_DEFINITIONS "TIDEWRIGHT_SOUND_PASSES=\"${sound_passes}\"")
 set_source_files_properties(compile/kit.cpp PROPERTIES

@@ -8,7 +8,9 @@ import shutil
 
 import pytest
 import random_kernels
+import simple_kernels
 from harness import tidewright, write_job
+from sphere_job import write_sphere_job
 
 SEEDS = range(*map(int, os.environ.get("TIDEWRIGHT_KERNELS", "0:4").split(":")))
 
@@ -27,20 +29,11 @@ def with_compilers(folder, gcc, clang):
     return {"PATH": f"{folder}:{os.environ['PATH']}", "XDG_CACHE_HOME": str(folder)}
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_optimising_changes_no_bit(tmp_path, seed):
-    time = {"end": 0.04, "record_every": 0.04}
-    job = write_job(tmp_path, code=random_kernels.physics(seed), time=time, particles={"count": 200})
+def check_builds(tmp_path, job, builds):
     right = tidewright(
         "reference", job, env=with_compilers(tmp_path / "right", UNOPTIMISED, ABSENT)
     ).stdout.splitlines()
-    assert len(right) == 401
-    for name, gcc, clang, runs in (
-        ("gcc", USUAL, ABSENT, [[], ["--fast"]]),
-        ("gcc-avx2", GCC_AVX2, ABSENT, [["--fast"]]),
-        ("clang", USUAL, USUAL, [["--fast"]]),
-        ("clang-avx2", USUAL, CLANG_AVX2, [["--fast"]]),
-    ):
+    for name, gcc, clang, runs in builds:
         env = with_compilers(tmp_path / name, gcc, clang)
         for options in runs:
             done = tidewright("reference", job, *options, env=env)
@@ -49,3 +42,24 @@ def test_optimising_changes_no_bit(tmp_path, seed):
                 :1
             ] == []
     shutil.rmtree(tmp_path)
+    return right
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_optimising_changes_no_bit(tmp_path, seed):
+    time = {"end": 0.04, "record_every": 0.04}
+    job = write_job(tmp_path, code=random_kernels.physics(seed), time=time, particles={"count": 200})
+    builds = [("gcc", USUAL, ABSENT, [[], ["--fast"]]), ("gcc-avx2", GCC_AVX2, ABSENT, [["--fast"]])]
+    assert len(check_builds(tmp_path, job, builds)) == 401
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_clang_changes_no_bit_of_a_simple_step(tmp_path, seed):
+    code = simple_kernels.physics(seed)
+    if seed % 4 < 2:
+        job = write_job(tmp_path, code=code, time={"end": 0.04, "record_every": 0.01})
+    else:
+        job = write_sphere_job(tmp_path)
+        (tmp_path / "tracer.cpp").write_text(code)
+    builds = [("clang", USUAL, USUAL, [[], ["--fast"]]), ("clang-avx2", USUAL, CLANG_AVX2, [["--fast"]])]
+    assert len(check_builds(tmp_path, job, builds)) > 2000

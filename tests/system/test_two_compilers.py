@@ -35,144 +35,121 @@ struct P {{
 }};
 TIDEWRIGHT_PHYSICS(P)
 """
-ORDER = "operands whose order may matter"
 TABLE = "constexpr double table[3] = {1, 2, 4};"
 KINDS = "struct Kind : Base { float rate; }; std::vector<Kind> kinds{3}; P() { kinds[1].rate = 0.5; }"
 
-# A part of the reason for which each is left to g++, if it is; its step; and what else it needs.
-CASES: dict[str, tuple[str, str, dict[str, str]]] = {
-    "draws as arguments": (ORDER, "s.a = apart(r.uniform(), r.normal());", {}),
-    "draws in a difference": (ORDER, "s.a = -r.uniform() + r.normal();", {}),
-    "draws in a lambda": (ORDER, "auto u = [&] { return r.uniform(); }; s.a = apart(u(), (u(), 1) * u());", {}),
+# Clang would, or might, give each of these other bits. Its step, and what else it needs.
+CASES: dict[str, tuple[str, dict[str, str]]] = {
+    "draws as arguments": ("s.a = apart(r.uniform(), r.normal());", {}),
+    "draws in a difference": ("s.a = -r.uniform() + r.normal();", {}),
+    "draws in a lambda": ("auto u = [&] { return r.uniform(); }; s.a = apart(u(), (u(), 1) * u());", {}),
     "a copy of the generator": (
-        ORDER,
         "s.a = [](tw::Random c, double x) { return c.uniform() - x; }(r, r.uniform());",
         {},
     ),
-    "draws of its own": (ORDER, "s.a = apart(next(s), next(s));", {}),
-    "a read beside a write": (ORDER, "s.a = apart(s.word % 9, next(s));", {}),
-    "an index beside a write": (ORDER, "s.cells[s.word % 4] = next(s);", {}),
-    "a captured variable": (ORDER, "double x = s.b; auto f = [&] { return x += 1; }; s.a = apart(x, f());", {}),
+    "draws of its own": ("s.a = apart(next(s), next(s));", {}),
+    "a read beside a write": ("s.a = apart(s.word % 9, next(s));", {}),
+    "an index beside a write": ("s.cells[s.word % 4] = next(s);", {}),
+    "a captured variable": ("double x = s.b; auto f = [&] { return x += 1; }; s.a = apart(x, f());", {}),
     "a default argument": (
-        ORDER,
         "s.a = f(&r);",
         {
             "outside": "double f(tw::Random* r) { struct L { tw::Random* r; double x = apart(r->uniform(), r->uniform()); }; return L{r}.x; }"
         },
     ),
     "a constructor": (
-        ORDER,
         "s.a = Kick(r).x;",
         {"outside": "struct Kick { double x; Kick(tw::Random& r) : x(apart(r.uniform(), r.uniform())) {} };"},
     ),
     "a destructor": (
-        "a destructor",
         "{ Late late{r, s}; }",
         {"outside": "struct Late { tw::Random& r; State& s; ~Late() { s.a = apart(r.uniform(), r.uniform()); } };"},
     ),
-    "a distribution": ("it has", "std::mt19937_64 e(r.bits()); s.a = std::student_t_distribution<>(3)(e);", {}),
+    "a distribution": ("std::mt19937_64 e(r.bits()); s.a = std::student_t_distribution<>(3)(e);", {}),
     "a virtual call": (
-        "a virtual call",
         "s.a = this->kick(r);",
         {"members": "virtual double kick(tw::Random& r) const { return apart(r.uniform(), r.uniform()); }"},
     ),
     "a table that the constructor fills": (
-        "the static `rates`",
         "s.a += rates[p.id % 2];",
         {"outside": "static double rates[2];", "members": "P() { rates[1] = 0.5; }"},
     ),
     "a pointer into a constant": (
-        "the address of `table`",
         "s.a += chosen - table;",
         {"outside": TABLE, "members": "const double* chosen = &table[2];"},
     ),
     "a folded constant": (
-        "inexact maths",
         "s.a += k;",
         {"outside": "const double k = std::tgamma(7.3f) + std::sin(22);"},
     ),
     "a constant made from a later one": (
-        "not constexpr",
         "s.a += early;",
         {"outside": "double late(); const double early = late(), k = std::sqrt(2.0); double late() { return k; }"},
     ),
     "a constant made from a template's": (
-        "not constexpr",
         "s.a += twice<2>;",
         {"outside": "template <int n> const double k = std::sqrt(n); template <int n> const double twice = 2 * k<n>;"},
     ),
     "a constant with a mutable member": (
-        "a mutable member",
         "s.a += table.rate;",
         {"outside": "const struct { mutable double rate; } table{};", "members": "P() { table.rate = 0.5; }"},
     ),
     "a base whose padding is used": (
-        "defaulted",
         "s.a += kinds[1].rate;",
         {"outside": "struct Base { Base() = default; double mass; int n; };", "members": KINDS},
     ),
     "a base with no unique address": (
-        "no_unique_address",
         "s.a += kinds[1].rate;",
         {"outside": "struct Base { double mass; [[no_unique_address]] int n; };", "members": KINDS},
     ),
     "a function that knows when it is folded": (
-        "is_constant_evaluated",
         "s.a += k;",
         {
             "outside": "constexpr double f() { return std::is_constant_evaluated(); } const double k = f() + std::sqrt(4.0);"
         },
     ),
     "a copy that may be left out": (
-        "a copy constructor",
         "s.a = [&] { if (s.a > 5) { Q a(1); return a; } Q b(s.a); return b; }().x;",
         {"outside": "struct Q { double x; Q(double x) : x(x) {} Q(const Q& q) : x(q.x + 1) {} };"},
     ),
-    "complex numbers": ("complex", "s.a = (std::complex(s.a, s.b) / std::complex(0.1, 3.0)).real();", {}),
-    "powers of floats": ("std::pow of floats", "s.a = std::pow(float(r.uniform()), 0.5f);", {}),
-    "an offset past a row": ("an offset", "std::fill(s.rows[0], s.rows[0] + 4, s.b);", {}),
-    "a pragma": ("a pragma", "s.a = s.a * s.b + 0.1;", {"outside": "#pragma STDC FP_CONTRACT ON"}),
-    "an extension of g++": ("cannot read it", "constexpr double k = __builtin_exp(0.3); s.a += k;", {}),
+    "complex numbers": ("s.a = (std::complex(s.a, s.b) / std::complex(0.1, 3.0)).real();", {}),
+    "powers of floats": ("s.a = std::pow(float(r.uniform()), 0.5f);", {}),
+    "an offset past a row": ("std::fill(s.rows[0], s.rows[0] + 4, s.b);", {}),
+    "a pragma": ("s.a = s.a * s.b + 0.1;", {"outside": "#pragma STDC FP_CONTRACT ON"}),
+    "an extension of g++": ("constexpr double k = __builtin_exp(0.3); s.a += k;", {}),
     "constants made in turn": (
-        "",
         "s.a += twice + kinds[1].rate;",
         {
             "outside": "const double k = std::sqrt(2.0), twice = 2 * k; struct Base { double m; int n; };",
             "members": KINDS,
         },
     ),
-    "draws in braces": ("", "p.position = field.moved(p.position, {1e-3 * r.normal(), 1e-3 * r.normal(), 0});", {}),
+    "draws in braces": ("p.position = field.moved(p.position, {1e-3 * r.normal(), 1e-3 * r.normal(), 0});", {}),
     "draws of its own in turn": (
-        "",
         "s.a += rate * next(s); s.b = ++s.n * p.position[0];",
         {"members": "double rate = 3;"},
     ),
     "a draw behind an alias": (
-        "",
         "s.a = Holder{&r}.draw();",
         {
             "outside": "using R = tw::Random; struct Holder { R* held; double draw() const { return held->uniform(); } };"
         },
     ),
-    "a generator read as bytes": ("", "__builtin_memcpy(&s.word, &r, 8); s.a = s.word >> 11;", {}),
+    "a generator read as bytes": ("__builtin_memcpy(&s.word, &r, 8); s.a = s.word >> 11;", {}),
     "signed zeros": (
-        "",
         "const double z = s.b - s.b; s.a = 1 / tw::fmin(z, -z) < 0; s.cells[1] = 1 / std::fmax(float(-z), float(z)) < 0;",
         {},
     ),
     "maths of constants": (
-        "",
         "s.a = std::exp(0.7) + std::tan(1e22) + std::sinh(2.5f) + std::pow(s.b, 0.5) + std::pow(2, s.b) + std::erf(1) + k;",
         {"outside": "const double k = std::log(2.0) / 3;"},
     ),
     "a hash that overflows": (
-        "",
         "int h = int(p.id) * 1103515245 + 12345; s.a = h % 1000; s.b = (h * 31 + s.n) / 7; s.n = h < 0;",
         {},
     ),
-    "long doubles": ("", "s.a = double((1.0L / 3 + s.a) * s.b);", {}),
+    "long doubles": ("s.a = double((1.0L / 3 + s.a) * s.b);", {}),
     "tables and the library": (
-        "",
         """for (double x : table) s.a += std::clamp(x * s.b, 0.1, 2.0);
         const auto [u, v, w] = field.wind(p.position, p.time);
         s.b = std::accumulate(rates.begin(), rates.end(), u);
@@ -190,11 +167,11 @@ def job_for(folder: Path, step: str, outside: str = "", members: str = "") -> Pa
 
 @pytest.mark.parametrize("name", CASES)
 def test_a_step_has_the_bits_of_gcc(tmp_path: Path, name: str) -> None:
-    reason, step, more = CASES[name]
+    step, more = CASES[name]
     job = job_for(tmp_path, step, **more)
     fast = tidewright("reference", "--fast", job)
     assert fast.stdout == tidewright("reference", job).stdout
-    assert reason in fast.stderr and ("not vectorised" in fast.stderr) == bool(reason)
+    assert "clang takes only simple files" in fast.stderr
 
 
 @pytest.mark.parametrize(

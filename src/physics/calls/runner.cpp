@@ -32,9 +32,9 @@ bool same_bits(double a, double b) {
 
 // Whether this byte of two States lies in a NaN of each. Which of two NaNs a sum keeps depends on the order
 // of its operands, which the compiler chooses. A State's types are not known, and -1 and -2 look like NaNs
-// too, so one of the two must be the NaN that arithmetic makes.
+// too, so one of the two must be the NaN that arithmetic makes, unless `is_real` says that the type is known.
 template <class Real>
-bool is_in_nans(ByteView first, ByteView second, std::size_t byte) {
+bool is_in_nans(ByteView first, ByteView second, std::size_t byte, bool is_real = false) {
   const std::size_t start = byte - byte % sizeof(Real);
   if (start + sizeof(Real) > first.size()) return false;
   const auto is_usual = [](Real nan) {
@@ -42,7 +42,7 @@ bool is_in_nans(ByteView first, ByteView second, std::size_t byte) {
     return std::bit_cast<Bits>(std::abs(nan)) == std::bit_cast<Bits>(std::numeric_limits<Real>::quiet_NaN());
   };
   const auto a = load<Real>(&first[start]), b = load<Real>(&second[start]);
-  return std::isnan(a) && std::isnan(b) && (is_usual(a) || is_usual(b));
+  return std::isnan(a) && std::isnan(b) && (is_real || is_usual(a) || is_usual(b));
 }
 
 void begin_randoms(Bunch& bunch, const job::Seeding& seeding, field::InstructionSet set) {
@@ -70,6 +70,7 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const detail::E
                field::InstructionSet set, Progress* of_worker)
     : job_(job),
       entry_(entry),
+      step_alone_(entry.step),
       set_(set),
       trusted_(of_worker == nullptr),
       progress_(of_worker ? *of_worker : own_progress_),
@@ -133,7 +134,8 @@ Error Runner::blame(const Bunch& bunch, int lane, Function function, std::string
 }
 
 Error Runner::blame_position(const Bunch& bunch, int lane, Function function) const {
-  const Vec position = lane_of(bunch.position, lane);
+  Vec position = lane_of(bunch.position, lane);
+  for (double& x : position) x = std::isnan(x) ? std::abs(x) : x;  // a NaN's sign is the compiler's choice
   return blame(bunch, lane, function,
                fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", ")));
 }
@@ -183,9 +185,11 @@ bool Runner::same_outcome(const Bunch& bunch, int lane, const Bunch& other, int 
   const bool differ = std::memcmp(first.data(), second.data(), first.size()) != 0;
   if (differ) marked_.assign(entry_.state_size, 0);
   if (differ && entry_.mark) entry_.mark(first.data(), marked_);
+  const bool has_only_doubles = step_alone_ != entry_.step;  // clang takes no other State
   for (std::size_t i = 0; differ && i < entry_.state_size; ++i) {
     if (first[i] == second[i] || (entry_.compared && !entry_.compared[i] && marked_[i] == 0)) continue;
-    if (!is_in_nans<double>(first, second, i) && !is_in_nans<float>(first, second, i)) return false;
+    if (!is_in_nans<double>(first, second, i, has_only_doubles) && !is_in_nans<float>(first, second, i))
+      return false;
   }
   return std::ranges::equal(lane_of(bunch.position, lane), lane_of(other.position, its_lane), same_bits) &&
          same_bits(bunch.time[lane], other.time[its_lane]) && bunch.stopped[lane] == other.stopped[its_lane];
@@ -277,7 +281,8 @@ Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick
 // A step that has met a fill value is undone, so what it goes on to do with the NaN is not its fault.
 std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
   const double dt = job_.timeline.dt;
-  if (entry_.draws) begin_randoms(bunch, job_.seeding, set_);
+  const detail::Entry::Step function = &bunch == &alone_ ? step_alone_ : entry_.step;
+  if (entry_.draws || function != entry_.step) begin_randoms(bunch, job_.seeding, set_);
   if (is_ahead) {
     announce(Function::step, bunch, Progress::whole_batch);
     field_.for_batch_steps(bunch);
@@ -285,8 +290,8 @@ std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
   }
   announce(Function::step, bunch, entry_.takes_batches && bunch.size > 1 ? Progress::whole_batch : 0);
   entry_.takes_batches ? field_.for_batch_steps(bunch) : field_.for_single_steps(bunch, dt);
-  if (entry_.takes_batches && entry_.has_arrays) return try_guarded_step(bunch);
-  while (auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, dt); })) {
+  if (entry_.takes_batches && entry_.has_arrays) return try_guarded_step(bunch, function);
+  while (auto trouble = call([&] { function(physics_, bunch, progress_, field_, dt); })) {
     if (!trouble->is_the_physics || progress_.lane == Progress::whole_batch || !progress_.met_fill_value())
       return trouble;
     if (progress_.lane + 1 == bunch.size) break;
@@ -295,9 +300,9 @@ std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, bool is_ahead) {
   return std::nullopt;
 }
 
-std::optional<Runner::Trouble> Runner::try_guarded_step(Bunch& bunch) {
+std::optional<Runner::Trouble> Runner::try_guarded_step(Bunch& bunch, detail::Entry::Step function) {
   const Guards guards(bunch);
-  auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, job_.timeline.dt); });
+  auto trouble = call([&] { function(physics_, bunch, progress_, field_, job_.timeline.dt); });
   if (!trouble && !guards.are_intact())
     trouble = {{.message = "wrote outside its State, as by an index beyond its array"}};
   const bool is_undone = trouble && trouble->is_the_physics && bunch.size == 1 && progress_.met_fill_value();

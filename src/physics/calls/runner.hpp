@@ -32,6 +32,8 @@ class Runner {
   Result<> construct();
   // For a physics whose calls may overlap: see interleaver.hpp.
   void allow_turns();
+  // Steps are repeated by this function. Where clang made the Entry's step, it is g++'s.
+  void repeat_steps_with(detail::Entry::Step function) { step_alone_ = function; }
   // Seeds the particle in lane 0, which is placed and has its release time.
   Result<> seed(Bunch& bunch);
   bool seeds_with_field() const { return entry_.seeds_with_field; }  // then a brick must be in focus
@@ -98,7 +100,7 @@ class Runner {
   Error error_of(const Trouble& trouble, const Bunch& bunch) const;
   std::optional<Trouble> write_records(const Bunch& bunch, LaneMask lanes);
   std::optional<Trouble> try_step(Bunch& bunch, bool is_ahead = false);
-  std::optional<Trouble> try_guarded_step(Bunch& bunch);
+  std::optional<Trouble> try_guarded_step(Bunch& bunch, detail::Entry::Step function);
   bool takes_turns(const Bunch& bunch) const;
   bool step_in_turns(Bunch& bunch);
   bool look_ahead(const Bunch& bunch);
@@ -116,6 +118,7 @@ class Runner {
 
   const job::Job& job_;
   const detail::Entry& entry_;
+  detail::Entry::Step step_alone_;
   const field::InstructionSet set_;
   const bool trusted_;
   Progress own_progress_{};

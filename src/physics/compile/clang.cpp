@@ -10,73 +10,39 @@
 namespace tidewright::physics::clang {
 namespace {
 
-constexpr int oldest = 19, newest_sought = 30;
-
-// The macros and templates stand for what g++ has built in, and its headers use.
+// The macros and the template stand for what g++ has built in, and its headers use.
 constexpr std::string_view preamble = R"(
+#if __clang_major__ != 19 || __clang_minor__ != 1
+#error only clang 19.1 has been tested
+#endif
 #define __malloc__(...) __malloc__
 #define __float80 long double
 #define __builtin_nansq __builtin_nansf128
-#define __remove_reference(...) __remove_reference_t(__VA_ARGS__)
-#define __is_invocable(...) __is_invocable_impl<__invoke_result<__VA_ARGS__>, void>::type::value
-#define __is_nothrow_invocable(...) __and_<__is_invocable<__VA_ARGS__>, __call_is_nothrow_<__VA_ARGS__>>::value
-#define tidewright_physics tidewright_physics_by_clang
 template <template <decltype(sizeof 0)...> class Tuple> struct tidewright_indices {
   template <class, decltype(sizeof 0)... n> struct of { using type = Tuple<n...>; };
 };
-// As musl has them, which puts -0 before 0. Clang's own would not.
-#define TIDEWRIGHT_EXTREMES(T, least, most) \
-  extern "C" inline T least(T x, T y) noexcept { \
-    return x != x ? y : y != y ? x : x == y ? (__builtin_copysign(1, x) < 0 ? x : y) : x < y ? x : y; } \
-  extern "C" inline T most(T x, T y) noexcept { \
-    return x != x ? y : y != y ? x : x == y ? (__builtin_copysign(1, x) < 0 ? y : x) : x < y ? y : x; }
-TIDEWRIGHT_EXTREMES(double, fmin, fmax)
-TIDEWRIGHT_EXTREMES(float, fminf, fmaxf)
-TIDEWRIGHT_EXTREMES(long double, fminl, fmaxl)
-#define __builtin_fmin ::fmin
-#define __builtin_fminf ::fminf
-#define __builtin_fminl ::fminl
-#define __builtin_fmax ::fmax
-#define __builtin_fmaxf ::fmaxf
-#define __builtin_fmaxl ::fmaxl
 )";
 
-// From g++ 13 these are keywords. No step can use these stand-ins.
-constexpr std::string_view later_types = R"(
-#define _Float32 tidewright_Float32
-#define _Float64 tidewright_Float64
-#define _Float128 tidewright_Float128
-#define _Float32x tidewright_Float32x
-#define _Float64x tidewright_Float64x
-struct _Float32 {}; struct _Float64 {}; struct _Float128 {}; struct _Float32x {}; struct _Float64x {};
-)";
-
+// For the headers alone.
 constexpr std::pair<std::string_view, std::string_view> respellings[] = {
     {"_Index_tuple<__integer_pack(_Num)...>",
      "typename __make_integer_seq<tidewright_indices<_Index_tuple>::template of, size_t, _Num>::type"},
     {"integer_sequence<_Tp, __integer_pack(_Num)...>", "__make_integer_seq<integer_sequence, _Tp, _Num>"},
-    {"integer_sequence<_Tp, __integer_pack(_Tp(_Num))...>",
-     "__make_integer_seq<integer_sequence, _Tp, _Num>"},
-    {"has_arcs_in_line = false", "has_arcs_in_line = true"},
-    {"_Complex _Float", "_Float"},
-    {"0.0bf16", "__bf16()"}};
+    {"has_arcs_in_line = false", "has_arcs_in_line = true"}};
 
-// Should the two compilers see the types differently, the step stays g++'s.
+// g++'s Entry, with clang's step.
 constexpr std::string_view entry = R"(
-#undef tidewright_physics
-extern "C" const bool tidewright_step_may_draw;
 extern "C" const ::tidewright::detail::Entry* tidewright_physics();
-extern "C" [[gnu::visibility("default")]] const ::tidewright::detail::Entry* tidewright_physics_with_clang() {
+extern "C" [[gnu::visibility("default")]] const ::tidewright::detail::Entry* {name}() {{
+  using Adapter = ::tidewright::detail::Adapter<::{type}>;
   static ::tidewright::detail::Entry entry;
   entry = *tidewright_physics();
-  const ::tidewright::detail::Entry& own = *tidewright_physics_by_clang();
-  if (own.size == entry.size && own.state_size == entry.state_size && own.has_arrays == entry.has_arrays &&
-      own.takes_batches == entry.takes_batches) {
-    entry.step = own.step, entry.step_ahead = own.step_ahead, entry.is_wide = own.is_wide;
-    entry.draws = tidewright_step_may_draw;
-  }
+  entry.step = Adapter::step;
+  entry.step_ahead = Adapter::steps_batch ? nullptr : Adapter::step_ahead;
+  entry.is_wide = ::tidewright::detail::is_wide;
+  entry.draws = {draws};
   return &entry;
-}
+}}
 )";
 
 std::vector<std::string> words_of(std::string_view text) {
@@ -183,53 +149,32 @@ class VectorForms {
 
 }  // namespace
 
-std::vector<std::string> program_names() {
-  std::vector<std::string> names;
-  for (int version = oldest; version <= newest_sought; ++version)
-    names.push_back(fmt::format("clang++-{}", version));
-  names.emplace_back("clang++");
-  return names;
-}
-
-std::optional<std::string> source_from(std::string_view preprocessed) {
-  // It is all one system header, so that the syntax tree has no file's name, which might hold anything.
-  std::string source = fmt::format(
-      "#if __clang_major__ < {}\n#error clang {} or later is needed\n#endif\n# 1 \"physics\" 3\n{}", oldest,
-      oldest, preamble);
-  if (preprocessed.find("typedef float _Float32;") == preprocessed.npos) source += later_types;
-  bool is_fit = preprocessed.find("optimize") == preprocessed.npos;
-  for_each_line(preprocessed, [&](std::string_view line) {
-    const auto is_pragma = [&](const char* name) {
-      return line.starts_with(fmt::format("#pragma GCC {}", name));
-    };
-    // Unrolling by order would come before clang's vectoriser, and hinder it.
-    if (line.starts_with('#'))
-      is_fit &= line.starts_with("# ") ||
-                std::ranges::any_of(std::array{"diagnostic", "visibility", "unroll"}, is_pragma);
-    else if (!line.starts_with("__extension__ template<> struct numeric_limits<_Float"))
-      source.append(line).append("\n");
+std::string source_from(std::string_view headers, const SimpleStep& step) {
+  std::string source(preamble);
+  // The pragmas go too: unrolling by order would come before clang's vectoriser, and hinder it.
+  for_each_line(headers, [&](std::string_view line) {
+    if (!line.starts_with('#')) source.append(line).append("\n");
   });
-  if (!is_fit) return std::nullopt;
   for (const auto& [theirs, ours] : respellings) boost::replace_all(source, theirs, ours);
-  return source.append(entry);
+  return source + step.source +
+         fmt::format(entry, fmt::arg("name", entry_name), fmt::arg("type", step.type),
+                     fmt::arg("draws", step.draws));
 }
 
 std::vector<std::string> front_end_options() {
   std::vector<std::string> words = words_of(
-      "-std=c++20 -nostdinc -Wno-everything -Wfatal-errors -fno-color-diagnostics -O2 -fPIC "
-      "-fvisibility=hidden "
-      "-march=x86-64 -ffp-contract=off -fno-math-errno -fconstexpr-steps=100000000 "
-      "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks -fwrapv "
-      "-fsanitize=array-bounds -fsanitize-trap=array-bounds -fstrict-flex-arrays=3");
-  for (const std::string& function :
-       words_of(fmt::format("{} fmin fminf fminl fmax fmaxf fmaxl", kit::inexact_functions)))
+      "--no-default-config -std=c++20 -nostdinc -Wno-everything -Wfatal-errors -fno-color-diagnostics -O2 "
+      "-fPIC "
+      "-fvisibility=hidden -march=x86-64 -ffp-contract=off -fno-math-errno "
+      "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks -fwrapv");
+  for (const std::string& function : words_of(kit::inexact_functions))
     words.push_back("-fno-builtin-" + function);
   return words;
 }
 
 std::vector<std::string> back_end_options() {
   return words_of(
-      "-w -O2 -fPIC -march=x86-64 -mfma -ffp-contract=off -fno-math-errno "
+      "--no-default-config -w -O2 -fPIC -march=x86-64 -mfma -ffp-contract=off -fno-math-errno "
       // So that a loop over a batch makes no calls.
       "-mllvm -inline-threshold=2000 "
       // A test that is the same for all lanes, such as whether the grid is flat, moves out of their loop.
@@ -243,7 +188,7 @@ std::vector<std::string> back_end_options() {
       "-fno-integrated-as");
 }
 
-std::string ir_for(const Form& form, std::string_view ir, bool may_draw) {
+std::string ir_for(const Form& form, std::string_view ir) {
   static const boost::regex maths(
       R"re(^declare [^@]*@"?(?:\\01)?(tidewright_vector_\w+)"?\((.*)\).* #\d+$)re");
   static const boost::regex features(R"( "target-features"="[^"]*")");
@@ -253,9 +198,7 @@ std::string ir_for(const Form& form, std::string_view ir, bool may_draw) {
     std::string line(view);
     boost::smatch found;
     if (line.starts_with('$')) return;  // a group, for the linker to merge
-    if (line.starts_with("@tidewright_step_may_draw ")) {
-      line = fmt::format("@tidewright_step_may_draw = internal constant i8 {:d}", may_draw);
-    } else if (line.starts_with("attributes ")) {
+    if (line.starts_with("attributes ")) {
       line = boost::regex_replace(line, features, "");  // the form's options then hold
     } else if ((line.starts_with("define ") || line.starts_with('@')) &&
                !boost::contains(line, fmt::format("@{}(", entry_name))) {

@@ -1,26 +1,31 @@
-// Clang's part in a wide form: the step alone, since its vectorisers are sound and g++'s are not. It reads
-// what g++ has preprocessed, so both see the same words. Its object is linked beside g++'s of the first form,
-// which still makes the physics, seeds and records.
+// Clang's part in a wide form: the step alone, if it is a simple one (simple_step.hpp), since clang's
+// vectorisers are sound and g++'s are not. Its object is linked beside g++'s of the first form, which still
+// makes the physics, seeds, records, and repeats steps.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "physics/compile/forms.hpp"
+#include "physics/compile/simple_step.hpp"
 
 namespace tidewright::physics::clang {
 
 // A library that has this function gives its Entry by it, and not by tidewright_physics.
 constexpr char entry_name[] = "tidewright_physics_with_clang";
 
-constexpr char lack[] = "there is no clang++ 19 or later on PATH";
+constexpr char lack[] = "there is no clang++ 19 on PATH";
 
-// The names that it may have on PATH, from the best.
-std::vector<std::string> program_names();
+// A physics file with no code of its own. g++ preprocesses it only if its version has been tested with clang.
+constexpr char empty_physics[] = R"(
+#if __GNUC__ != 12 || __GNUC_MINOR__ != 2 || _GLIBCXX_RELEASE != 12
+#error
+#endif
+#include <tidewright/physics.hpp>
+)";
 
-// Nothing, if the text has a pragma or an attribute that only one of the compilers obeys.
-std::optional<std::string> source_from(std::string_view preprocessed);
+// `headers` is what g++ has made of empty_physics.
+std::string source_from(std::string_view headers, const SimpleStep& step);
 
 // For reading that source. The back end needs only some of them.
 std::vector<std::string> front_end_options();
@@ -28,6 +33,6 @@ std::vector<std::string> back_end_options();
 
 // Takes the front end's unoptimised IR. Makes all but the entry private to it, and names the maths' vector
 // forms.
-std::string ir_for(const Form& form, std::string_view ir, bool may_draw);
+std::string ir_for(const Form& form, std::string_view ir);
 
 }  // namespace tidewright::physics::clang

@@ -16,11 +16,11 @@
 
 #include "base/c_strings.hpp"
 #include "base/threads.hpp"
-#include "physics/compile/ambiguity.hpp"
 #include "physics/compile/clang.hpp"
 #include "physics/compile/forms.hpp"
 #include "physics/compile/kit.hpp"
 #include "physics/compile/sharing.hpp"
+#include "physics/compile/tokens.hpp"
 #include "platform/real/user_cache.hpp"
 
 namespace tidewright::physics {
@@ -95,6 +95,12 @@ TIDEWRIGHT_VECTORISED double pow(double, double) noexcept asm("tidewright_vector
 }
 )";
 constexpr std::array vectorised_functions = {"exp", "exp2", "log", "sin", "cos", "pow"};
+
+std::string with_prelude(const std::string& source, const fs::path& path) {
+  return (std::ostringstream() << prelude << unequal_instructions() << "#line 1 " << path << '\n'
+                               << source << '\n')
+      .str();
+}
 
 std::vector<std::string> compiling_options() {
   std::vector<std::string> words =
@@ -235,7 +241,7 @@ bool write_kit(const fs::path& folder, std::string_view text) {
 std::string recipe() {
   std::string all =
       fmt::format("{} {}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "));
-  all += fmt::format("{} {} {} {} {}", sharing_nothing, TIDEWRIGHT_VERSION, *clang::source_from(""),
+  all += fmt::format("{} {} {} {} {}", sharing_nothing, TIDEWRIGHT_VERSION, clang::source_from("", {}),
                      fmt::join(clang::front_end_options(), " "), fmt::join(clang::back_end_options(), " "));
   for (const Form& form : forms) all += form.options;
   for (const kit::File& file : kit::files()) all += hash_of(file.contents);
@@ -359,31 +365,40 @@ struct Run {
     return spawn(command, scratch.path() / log);
   }
 
+  // What clang is to compile: our headers, and the step's tokens as g++ reads them. A macro or another header
+  // that comes first would change the text of ours, and so is noticed.
+  Result<std::string> source_for_clang(const std::string& preprocessed) {
+    const fs::path &folder = scratch.path(), empty = folder / "empty.cpp";
+    if (!write_file(empty, with_prelude(clang::empty_physics, "empty.cpp"))) return failure(cannot_write);
+    TW_TRY(start({empty, "-E", "-o", folder / "empty.ii"}, 1));
+    if (!succeeds(std::exchange(children[1], 0)))
+      return failure("clang has been tested only beside g++ 12.2");
+    const std::string headers = read_file(folder / "empty.ii");
+    const std::optional<std::string_view> own = text_after(headers, preprocessed);
+    if (!own) return failure("clang takes only simple files, which begin with tidewright/physics.hpp");
+    return parse_simple_step(*own).map(
+        [&](const SimpleStep& step) { return clang::source_from(headers, step); });
+  }
+
   // Makes steps.o for each wide form, or else says why not.
-  std::optional<std::string> compile_steps(const std::string& preprocessed) const {
+  std::optional<std::string> compile_steps(const std::string& preprocessed) {
     const fs::path &folder = scratch.path(), source = folder / "steps.cpp";
-    const std::optional<std::string> text = clang::source_from(preprocessed);
-    if (!text) return "it has a pragma, or the word `optimize`";
+    const Result<std::string> text = source_for_clang(preprocessed);
+    if (!text) return text.error().message;
     if (!write_file(source, *text)) return cannot_write;
     const auto all_succeed = [](const auto& started) {
       return std::ranges::count_if(started, [](auto child) { return !child || !succeeds(*child); }) == 0;
     };
-    const std::vector<std::string> reading = clang::front_end_options();
-    if (!all_succeed(std::array{
-            start_clang(reading, {source, "-fsyntax-only", "-Xclang", "-ast-dump"}, "tree"),
-            start_clang(
-                reading,
-                {source, "-S", "-emit-llvm", "-Xclang", "-disable-llvm-passes", "-o", folder / "steps.ll"},
-                "clang-log")}))
+    if (!all_succeed(std::array{start_clang(
+            clang::front_end_options(),
+            {source, "-S", "-emit-llvm", "-Xclang", "-disable-llvm-passes", "-o", folder / "steps.ll"},
+            "clang-log")}))
       return fmt::format("{} cannot read it:{}", clang.string(),
                          summary_of(read_file(folder / "clang-log"), folder));
-    const StepReview review = review_step(SyntaxTree(read_file(folder / "tree")));
-    if (review.ambiguity) return "it has " + *review.ambiguity;
     const std::string ir = read_file(folder / "steps.ll");
     bool is_sound = true;
     for (std::size_t form = 1; form < forms.size(); ++form)
-      is_sound &=
-          write_file(folder / named("steps.ll", form), clang::ir_for(forms[form], ir, review.may_draw));
+      is_sound &= write_file(folder / named("steps.ll", form), clang::ir_for(forms[form], ir));
     const auto run_back_end = [&](const char* from, const char* to, const char* options) {
       std::vector<std::optional<pid_t>> started;
       for (std::size_t form = 1; form < forms.size(); ++form) {
@@ -443,11 +458,8 @@ struct Run {
 Result<Bytes> compile_with(std::string_view macros, const std::string& source, const std::string& path) {
   const std::optional<fs::path> compiler = find_program({"g++"});
   if (!compiler) return lack_of_compiler("there is none on PATH");
-  Run run{*compiler, find_program(clang::program_names()).value_or(""), path};
-  const std::string text = (std::ostringstream() << macros << prelude << unequal_instructions() << "#line 1 "
-                                                 << fs::path(path) << '\n'
-                                                 << source << '\n')
-                               .str();
+  Run run{*compiler, find_program({"clang++-19", "clang++"}).value_or(""), path};
+  const std::string text = std::string(macros) + with_prelude(source, path);
   if (!write_kit(run.scratch.path(), text)) return failure(cannot_write);
   const Result<std::string> preprocessed = run.preprocess();
   TW_TRY(preprocessed);

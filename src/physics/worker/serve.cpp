@@ -124,6 +124,7 @@ class TrialBricks final : public field::BrickProvider {
 struct Loaded {
   const detail::Entry* entry;
   bool may_take_turns;
+  detail::Entry::Step gcc_step;  // null unless the entry's step is clang's
 };
 
 Result<Loaded> load_physics(const Start& start, Progress& progress) {
@@ -149,11 +150,12 @@ Result<Loaded> load_physics(const Start& start, Progress& progress) {
     const std::string message = fmt::format("cannot load the physics: {}", dlerror());
     return start.job.physics.columns.empty() ? failure(message) : unavailable(message);
   }
-  void* const wide = dlsym(library, clang::entry_name);
-  const auto entry =
-      reinterpret_cast<const detail::Entry* (*)()>(wide ? wide : dlsym(library, "tidewright_physics"));
-  if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
-  return Loaded{entry(), has_stacks && dlsym(library, sharing_nothing) != nullptr};
+  using GetEntry = const detail::Entry* (*)();
+  const auto by_gcc = reinterpret_cast<GetEntry>(dlsym(library, "tidewright_physics"));
+  const auto by_clang = reinterpret_cast<GetEntry>(dlsym(library, clang::entry_name));
+  if (!by_gcc) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
+  return Loaded{by_clang ? by_clang() : by_gcc(), has_stacks && dlsym(library, sharing_nothing) != nullptr,
+                by_clang ? by_gcc()->step : nullptr};
 }
 
 class Server {
@@ -166,6 +168,7 @@ class Server {
         runner_(job_, stage_.bricks, *physics.entry, stage_.set, &desk.progress),
         visitor_(make_visitor(stage_, runner_)) {
     if (physics.may_take_turns) runner_.allow_turns();
+    if (physics.gcc_step) runner_.repeat_steps_with(physics.gcc_step);
   }
 
   Result<Done> start() {

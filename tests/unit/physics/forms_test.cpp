@@ -35,7 +35,7 @@ TEST(Forms, AreMadeUnlessTheyMightDiffer) {
             (std::array{true, false}));
 }
 
-// Writes a random step, most of whose loops the compiler can vectorise.
+// Writes a random step for g++. tests/differential/simple_kernels.py writes those that clang takes.
 class Writer {
  public:
   explicit Writer(unsigned seed) : engine_(seed) {}
@@ -124,11 +124,7 @@ std::string for_one(std::string text) {
 
 TEST(Forms, OfRandomPhysicsHaveTheBitsOfTheDefinition) {
   for (unsigned seed = 0; seed < 6; ++seed) {
-    // Two draws in one product leave the step to g++.
-    const bool is_for_clang = seed % 2 == 0;
-    const std::string written =
-        boost::replace_all_copy(Writer(seed).physics(), "r.uniform() * r.normal()",
-                                is_for_clang ? "u * r.normal()" : "r.uniform() * r.normal()");
+    const std::string written = Writer(seed).physics();
     Case test =
         gridded({even_axis(0, 10, 36, 360), even_axis(-90, 10, 19), even_axis(0, 1, 3)}, {0, 1e5},
                 {0, 1800, 20, 5}, [](const Vec& p, double) {
@@ -143,7 +139,6 @@ TEST(Forms, OfRandomPhysicsHaveTheBitsOfTheDefinition) {
     const Outcome wanted = trace(definition);
     for (const std::string& physics : {written, for_one(written)}) {
       test.use_physics(physics);
-      EXPECT_EQ(is_for_clang ? remark_in(test.job().physics.library) : "", "");
       for (const Form& form : forms) {
         if (form.set > field::best_instruction_set()) continue;
         test.set = form.set;
