@@ -15,9 +15,9 @@ ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDEWRIGHT_BIN", ROOT / "build/bin/tidewright")).absolute()
 SECONDS_MAX = 300
 # These start first. Each waits for minutes.
-LONGEST = ("core-51", "leads-11")
+LONGEST = ("core-51", "leads-11", "brink", "edge", "roll", "hunch", "many", "lost-etcd")
 # A script on these libraries has no faults and no deadlines, so its verdict is the same in every run.
-STEADY = re.compile(r"^from (spec|wind)_lib import", re.M)
+STEADY = re.compile(r"^from (spec|wind|air|noted|emission|cloud)_lib import", re.M)
 
 # Every process and mount of a script ends with its namespaces. A frozen disk would hold that up.
 PRIVATE = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"]
@@ -31,7 +31,7 @@ exit $verdict
 
 
 def id_of(script):
-    return re.match(r"[a-z0-9]+-\d+", script.name)[0]
+    return re.match(r"[a-z0-9]+-[a-z0-9]+", script.name)[0]
 
 
 def states_of(script):
@@ -77,7 +77,7 @@ def run(script, seconds=SECONDS_MAX):
     return {0: False, 1: True}.get(code), last_words
 
 
-SCRIPTS = sorted(Path(__file__).resolve().parent.glob("*-[0-9][0-9]-*.py"))
+SCRIPTS = sorted(Path(__file__).resolve().parent.glob("*-*.py"))
 OPEN = [script for script in SCRIPTS if is_in_state(script, "open", "fixed in part")]
 OPEN.sort(key=lambda script: (not script.name.startswith(LONGEST), is_steady(script)))
 
