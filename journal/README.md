@@ -129,6 +129,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [A failed sync, and then a restart](a-failed-sync-and-a-restart.md)
 - [Restless nodes](restless-nodes.md)
 - [A job's end, a retry and a disk, without guesses](ends-without-guesses.md)
+- [A high-water mark of what was stored](the-high-water-mark.md)
+- [Damage is not absence](damage-is-not-absence.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
@@ -147,6 +149,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The promise checks of 0.11.0](promise-checks-of-0.11.0.md)
 - [The promise checks of 0.15.0](promise-checks-of-0.15.0.md)
 - [The promise checks of 0.16.0](promise-checks-of-0.16.0.md)
+- [The promise checks of 0.17.0](promise-checks-of-0.17.0.md)
 - [The scripts of old bugs, on 0.11.0](old-bugs-on-0.11.0.md)
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
@@ -186,10 +189,14 @@ Bugs have [an index of their own](bugs/README.md).
 - [The bundle is edited to run on an older glibc](an-older-glibc.md)
 - [Python and plots go through the program](python-and-plots.md)
 - [Pinning the bytes of a wind](pinning-the-bytes.md)
+- [Checking copies of a wind](checking-copies.md)
+- [`submit` opens every file](no-short-cut-by-names.md)
 - [Unknown is never absent](unknown-is-not-absent.md)
 - [Which columns of a seed table may be ignored](which-columns-may-be-ignored.md)
 - [A map's zero is clean air, and a release has its mean time](maps-and-releases.md)
 - [Particles are drawn from a flux map at submission](flux-maps.md)
+- [A flux map's meaning is declared, or asked for](what-a-flux-map-means.md)
+- [One account of lost particles, for maps, samples, products and chains](what-is-unknown-stays-unknown.md)
 - [Footprints times fluxes, the air of WRF and ICON, and maps so far](footprints-times-fluxes.md)
 - [A sample is a grid whose cells are its rows](samples.md), and [both under an independent test](fluxes-samples-and-notes-tested.md)
 - [Auditing the finished field](auditing-the-field.md)
@@ -200,14 +207,17 @@ Bugs have [an index of their own](bugs/README.md).
 - [Nothing is compiled with g++'s vectorisers](passes-that-miscompile.md)
 - [Mixing, grids, heights and meshes in explicit vectors](air-and-meshes-in-vectors.md)
 - [Clang compiles the step, where it must give g++'s bits](a-second-compiler.md)
+- [Clang gets a closed set of steps](a-closed-set-for-clang.md)
 - [The interpreter is written in vectors, and records by the batch](the-interpreter-in-vectors.md)
 - [What the fixes since 0.11.0 cost](what-the-fixes-cost.md)
 - [A back-up and its cluster are independent](independent-back-ups.md)
 - [Results outlive the cluster: buckets, `backup` and `restore`](results-outlive-the-cluster.md)
+- [Exports to buckets by uncompleted uploads](exports-by-uncompleted-uploads.md)
 - [Back-ups, presumptions and packing: an independent review](back-ups-and-presumptions-reviewed.md)
 - [Both studies from the manual, and a second look at 0.16.0](whole-studies-reviewed.md)
 - [The last changes of 0.16.0: an independent review](speed-rain-and-restores-reviewed.md)
 - [One id for each life of a job](one-id-for-each-life.md)
+- [A restore outranks older notes](a-restore-outranks-older-notes.md)
 - [Reading a stopped job](reading-a-stopped-job.md)
 - [The disk list](the-disk-list.md)
 - [A wind's times, directions, axes and levels come from declarations](declared-meanings.md)

@@ -99,6 +99,20 @@ Worst class first. Each entry names its test in full.
 | [nineteenth-05](bug-nineteenth-05-an-older-jobs-export-replaces-a-selection-in-a-zonal-wind.md) | an older job's export replaces a selection in a zonal wind | lost data | `system/test_golden.py` | fixed |
 | [filer-01](bug-filer-01-an-export-replaces-a-file-in-an-array-of-parameters.md) | an export replaces a file that an array among the parameters names | lost data | `system/test_inputs_kept.py` | fixed |
 | [backup-01](bug-backup-01-an-old-note-erases-a-restored-job.md) | an old note erases a restored job | lost data | `system/test_restore.py` | fixed |
+| [export-errors](bug-export-errors-an-error-is-taken-for-absence.md) | an export took errors for absence | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [first-garble](bug-first-garble-a-disks-first-spoilt-chunk-counts.md) | a disk's first spoilt chunk counted as a copy | lost data | `unit/store/garbled_writes_test.cpp` | fixed |
+| [forgotten-note](bug-forgotten-note-an-old-note-erases-a-job-that-restore-found.md) | a forgotten disk's note erased a job that `restore` had confirmed | lost data | `unit/control/histories_test.cpp` | fixed |
+| [link-01](bug-link-01-an-error-with-status-200.md) | an error with status 200 passed for an upload | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [link-03](bug-link-03-an-edited-store-in-a-bucket.md) | an edited store in a bucket was replaced | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [link-04](bug-link-04-an-input-named-by-its-url.md) | an input that was named by its URL was replaced | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [link-05](bug-link-05-two-exports-to-one-file.md) | two exports to one file in a bucket both succeeded | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [link-09](bug-link-09-an-edited-grid-is-replaced.md) | a grid with a zeroed bin was replaced unasked | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [noted-10](bug-noted-10-a-refused-export-removes-the-store.md) | a refused export removed the earlier store | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [noted-11](bug-noted-11-a-deeds-length-loses-a-done-job.md) | a flipped bit in a page's length lost a done job | lost data | `unit/store/damaged_papers_test.cpp` | fixed |
+| [noted-12](bug-noted-12-drain-gives-up-confirmed-prefixes.md) | `drain` gives up prefixes that `stored_until` had confirmed | lost data | `unit/control/marks_test.cpp` | fixed |
+| [old-back-up-notes](bug-old-back-up-notes-notes-of-0-13-0-cross-to-the-original.md) | notes from a back-up that 0.13.0 opened count in the original | lost data | `system/test_old_notes.py` | fixed in part |
+| [trace-04](bug-trace-04-verify-reads-a-files-last-block-from-memory.md) | `verify` and the reading back of new chunks take a file's last block from memory | lost data | `bugs/trace-04-verify-reads-a-files-last-block-from-memory.py` | open |
+| [unchecked-back-up](bug-unchecked-back-up-a-repeat-passes-rotten-files.md) | a repeated `backup` exited 0 over rotten files | lost data | `system/test_backups_hold.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -548,7 +562,78 @@ Worst class first. Each entry names its test in full.
 | [filer-03](bug-filer-03-a-map-that-proj-does-not-know-is-taken-for-a-spheres.md) | a map that PROJ does not know is taken for a sphere's | wrong answer | `system/test_declared_meanings.py` | fixed |
 | [filer-09](bug-filer-09-new-nodes-stand-in-for-those-that-a-move-awaits.md) | new nodes stand in for those that a move awaits | wrong answer | `system/test_disk_list.py` | fixed |
 | [final-01](bug-final-01-grams-per-kilogram-are-recorded-as-a-fraction.md) | a seed's grams per kilogram are recorded as a fraction | wrong answer | `system/test_starting_units.py` | fixed |
-| [samples-01](bug-samples-01-a-station-above-the-top-may-pass.md) | a station above the top level may pass, and reads 0 | wrong answer | `system/test_samples.py` | fixed in part |
+| [samples-01](bug-samples-01-a-station-above-the-top-may-pass.md) | a station above the top level may pass, and reads 0 | wrong answer | `system/test_samples.py` | fixed |
+| [air-01](bug-air-01-rows-of-a-raw-string.md) | clang loses rows of a raw string | wrong answer | `system/test_simple_steps.py` | fixed |
+| [air-02](bug-air-02-an-array-reference.md) | writes through an array reference are unseen | wrong answer | `system/test_simple_steps.py` | fixed |
+| [air-03](bug-air-03-a-bit-field.md) | bit-fields differ between the compilers | wrong answer | `system/test_simple_steps.py` | fixed |
+| [air-04](bug-air-04-a-product-took-unknown-cells-for-clean.md) | a footprint times a flux took unknown cells for clean air | wrong answer | `system/test_unknown_air.py` | fixed |
+| [air-05](bug-air-05-a-third-job-forgot-what-left-the-first.md) | the third job of a chain forgot what had left the first | wrong answer | `system/test_unknown_air.py` | fixed |
+| [air-06](bug-air-06-a-column-was-clean-once-particles-left-by-the-top.md) | a column was clean once its particles had left by the top | wrong answer | `system/test_unknown_air.py` | fixed |
+| [air-07](bug-air-07-an-inert-footprint-was-cut-short.md) | an inert gas's footprint was cut short by deposition | wrong answer | `system/test_unknown_air.py` | fixed |
+| [air-08](bug-air-08-diffusion-drains-air-into-a-sloping-layer.md) | diffusion drains air into a boundary layer whose top slopes | wrong answer | `bugs/air-08-diffusion-drains-air-into-a-sloping-layer.py` | open |
+| [air-09](bug-air-09-eddies-heap-air-where-the-layer-is-shallow.md) | eddies heap air where the boundary layer is shallow | wrong answer | `bugs/air-09-eddies-heap-air-where-the-layer-is-shallow.py` | open |
+| [air-10](bug-air-10-the-layers-top-pumps-air-onto-mountains.md) | the boundary layer's top pumps air onto mountains | wrong answer | `bugs/air-10-the-layers-top-pumps-air-onto-mountains.py` | open |
+| [air-11](bug-air-11-a-particle-that-gains-mass-is-dumped.md) | a particle that gains mass is stopped, and its mass dumped | wrong answer | `bugs/air-11-a-particle-that-gains-mass-is-dumped.py` | open |
+| [air-12](bug-air-12-a-refusals-advice-makes-mean-rain-late.md) | a refusal's advice makes mean rain late | wrong answer | `bugs/air-12-a-refusals-advice-makes-mean-rain-late.py` | open |
+| [beyond-the-cut](bug-beyond-the-cut-a-read-beyond-the-cut-gets-the-edge.md) | a read beyond `cut_to_run` gets the wind at the edge | wrong answer | `system/test_archives.py` | fixed |
+| [blind-new-etcd](bug-blind-new-etcd-a-new-etcd-denies-jobs.md) | a new etcd denies jobs of disks that it has not heard of | wrong answer | `unit/control/histories_test.cpp` | fixed in part |
+| [brink-01](bug-brink-01-a-large-deletion-hides-what-other-jobs-store.md) | after a large deletion, a cancelled job reads short, and exits 0 | wrong answer | `unit/control/marks_test.cpp` | fixed in part |
+| [brink-02](bug-brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.md) | a new coordinator forgets what a job of many shards has stored, and traces it again | wrong answer | `bugs/brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.py` | open |
+| [clang-forms](bug-clang-forms-what-the-check-left-out.md) | clang's step may differ where the check did not look | wrong answer | `unit/physics/simple_step_test.cpp` | fixed |
+| [distant-name](bug-distant-name-a-second-file-for-a-time-goes-unseen.md) | a second file for a time of a short run goes unseen | wrong answer | `system/test_archives.py` | fixed |
+| [dry-step](bug-dry-step-deposition-depends-on-the-step.md) | without turbulence, dry deposition depends on the step | wrong answer | `bugs/dry-step-deposition-depends-on-the-step.py` | open |
+| [field-30](bug-field-30-carbon-was-released-as-the-gas.md) | a flux of carbon was released as the gas | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-31](bug-field-31-ecmwfs-fluxes-were-upside-down.md) | ECMWF's fluxes were upside down once converted | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-32](bug-field-32-sectors-were-taken-for-months.md) | sectors were taken for months | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-33](bug-field-33-a-sign-in-the-files-words-was-passed-over.md) | a sign in the file's own words was passed over | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-34](bug-field-34-a-samples-dates-and-hemispheres-are-ignored.md) | a sample table's dates and hemispheres are ignored | wrong answer | `bugs/field-34-a-samples-dates-and-hemispheres-are-ignored.py` | open |
+| [field-36](bug-field-36-convective-rain-is-counted-twice.md) | convective rain is counted twice | wrong answer | `bugs/field-36-convective-rain-is-counted-twice.py` | open |
+| [field-37](bug-field-37-a-clear-sky-beside-rain-ends-particles.md) | a clear sky beside rain ends particles | wrong answer | `bugs/field-37-a-clear-sky-beside-rain-ends-particles.py` | open |
+| [field-38](bug-field-38-a-flux-maps-own-dates-were-thrown-away.md) | `start` and `every` threw a flux map's own dates away | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-39](bug-field-39-marks-in-a-flux-map-became-uptake.md) | undeclared marks in a flux map became uptake | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-40](bug-field-40-a-running-total-was-emitted-in-each-record.md) | a running total was emitted again in each record | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-41](bug-field-41-a-molar-mass-in-kilograms.md) | a molar mass in kg/mol was taken for g/mol | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [field-42](bug-field-42-a-row-of-totals-is-a-release.md) | a row of totals is a release, or a station | wrong answer | `bugs/field-42-a-row-of-totals-is-a-release.py` | open |
+| [field-44](bug-field-44-the-advice-for-carbon-doubled-ethanol.md) | the advice for a flux of carbon doubled ethanol | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [gauge-01](bug-gauge-01-a-sum-or-a-mean-over-time-keeps-its-units.md) | a sum or a mean over time is read by its old units | wrong answer | `bugs/gauge-01-a-sum-or-a-mean-over-time-keeps-its-units.py` | open |
+| [gauge-02](bug-gauge-02-soil-organic-carbon-passes-for-soot.md) | soil organic carbon passes for soot | wrong answer | `bugs/gauge-02-soil-organic-carbon-passes-for-soot.py` | open |
+| [gauge-03](bug-gauge-03-listed-days-land-on-other-days.md) | files that are listed with `start` land on other days | wrong answer | `bugs/gauge-03-listed-days-land-on-other-days.py` | open |
+| [gauge-06](bug-gauge-06-a-taller-wind-forgets-what-left-by-the-top.md) | a taller wind forgets what left the earlier one by its top | wrong answer | `bugs/gauge-06-a-taller-wind-forgets-what-left-by-the-top.py` | open |
+| [hidden-array](bug-hidden-array-behind-a-private-part.md) | an index beyond a hidden array of structs is not caught | wrong answer | `system/test_simple_steps.py` | open |
+| [hunch-02](bug-hunch-02-unreadable-notes-revive-a-job.md) | `restore` revived a deleted job if its note could not be read | wrong answer | `system/test_backups_hold.py` | fixed |
+| [key-over-fluxes](bug-key-over-fluxes-a-key-overruled-a-flux-map.md) | a key overruled what a flux map declared | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [last-legs](bug-last-legs-a-new-coordinator-forgets-late-legs.md) | a new coordinator does not know of legs that were stored after `cancel` | wrong answer | `sim/stories/stopped_jobs_test.cpp` | fixed |
+| [link-02](bug-link-02-a-paused-export-guts-a-later-store.md) | a paused export gutted a later store | wrong answer | `system/test_exports_keep_what_is_there.py` | fixed |
+| [link-06](bug-link-06-passing-over-files-changes-bits.md) | passing over files changes units and bits | wrong answer | `system/test_short_cuts.py` | fixed |
+| [link-10](bug-link-10-notes-outlive-corrected-grib-tables.md) | notes outlive corrected GRIB tables | wrong answer | `system/test_short_cuts.py` | fixed |
+| [link-13](bug-link-13-a-small-zarr-wind-gets-no-checksums.md) | a small Zarr wind gets no checksums | wrong answer | `system/test_wind_copies.py` | fixed |
+| [link-14](bug-link-14-a-small-wind-of-many-objects-gets-no-checksums.md) | a small wind of many objects gets no checksums | wrong answer | `system/test_wind_copies.py` | fixed |
+| [lone-particle](bug-lone-particle-all-rows-leave-at-noon.md) | an inventory with one particle to a row emits all at noon | wrong answer | `bugs/lone-particle-all-rows-leave-at-noon.py` | open |
+| [month-bounds](bug-month-bounds-bounds-that-end-on-a-last-day.md) | a month's amount was spread over a day less | wrong answer | `system/test_flux_meanings.py` | fixed |
+| [negative-count](bug-negative-count-of-an-unrepeatable-physics.md) | an unrepeatable physics can leave a negative count | wrong answer | none | open |
+| [no-condition](bug-no-condition-late-writes-to-a-lax-server.md) | late writes to a server that ignores conditions | wrong answer | `system/test_exports_keep_what_is_there.py` | fixed in part |
+| [noted-01](bug-noted-01-a-job-cancelled-while-holders-are-away-reads-short.md) | a job that is cancelled while two holders are away reads short, in silence | wrong answer | `sim/stories/stopped_jobs_test.cpp` | fixed |
+| [noted-02](bug-noted-02-a-differing-copy-is-traced.md) | a differing copy of a large wind is traced | wrong answer | `system/test_wind_copies.py` | fixed |
+| [noted-03](bug-noted-03-a-stations-layer-past-the-top-read-low.md) | a station whose layer reached past the top read too low | wrong answer | `system/test_unknown_air.py` | fixed |
+| [noted-04](bug-noted-04-going-on-forgot-dropped-seeds.md) | a job that went on forgot dropped seeds | wrong answer | `system/test_unknown_air.py` | fixed |
+| [noted-05](bug-noted-05-a-visible-reset-of-rain-passes.md) | a visible reset of a running total of rain passes | wrong answer | `bugs/noted-05-a-visible-reset-of-rain-passes.py` | open |
+| [noted-06](bug-noted-06-a-wind-driven-current-takes-markers.md) | a "wind-driven" current takes markers for speeds | wrong answer | `bugs/noted-06-a-wind-driven-current-takes-markers.py` | open |
+| [noted-07](bug-noted-07-differing-sums-pass-for-twins.md) | NCEP's differing sums pass for twins | wrong answer | `system/test_short_cuts.py` | fixed |
+| [noted-08](bug-noted-08-a-daily-mean-without-cell-methods-is-late.md) | a daily mean without `cell_methods` is half a day late | wrong answer | `bugs/noted-08-a-daily-mean-without-cell-methods-is-late.py` | open |
+| [noted-09](bug-noted-09-two-stars-leave-out-files.md) | `**.nc` leaves out files in silence | wrong answer | `system/test_short_cuts.py` | fixed |
+| [noted-15](bug-noted-15-a-long-step-misses-an-hour-of-heat.md) | a long step misses an hour of heat | wrong answer | `bugs/noted-15-a-long-step-misses-an-hour-of-heat.py` | open |
+| [noted-16](bug-noted-16-reference-fails-a-job-that-a-cluster-finishes.md) | `reference` fails a job that a cluster finishes | wrong answer | `system/test_short_cuts.py` | fixed in part |
+| [own-decay](bug-own-decay-a-footprint-ignored-a-decay-in-own-code.md) | a footprint ignored a decay in the physics' own code | wrong answer | `system/test_unknown_air.py` | fixed |
+| [revived-by-forget](bug-revived-by-forget-a-deleted-job-returns.md) | a deleted job returns once every disk that knew is forgotten | wrong answer | `system/test_old_notes.py` | open |
+| [roll-02](bug-roll-02-a-long-read-asks-the-former-holders-of-numbers.md) | a long read asks the machines that used to have the numbers | wrong answer | `unit/client/reader_test.cpp` | fixed |
+| [steward-08](bug-steward-08-drain-of-a-zone-leaves-out-late-nodes.md) | `drain --zone` leaves out the nodes that are not back since a stop of all | wrong answer | `bugs/steward-08-drain-of-a-zone-leaves-out-late-nodes.py` | open |
+| [steward-11](bug-steward-11-a-woken-coordinator-hides-a-job-from-backup.md) | a coordinator that wakes cut off hides a done job from `backup` | wrong answer | `bugs/steward-11-a-woken-coordinator-hides-a-job-from-backup.py` | open |
+| [steward-15](bug-steward-15-restore-finds-a-deleted-job-already-there.md) | behind a partition, `restore` finds a deleted job "already there" | wrong answer | `bugs/steward-15-restore-finds-a-deleted-job-already-there.py` | open |
+| [steward-16](bug-steward-16-a-key-gives-a-deleted-jobs-id.md) | `submit --key` beside a woken coordinator prints the id of a deleted job | wrong answer | `bugs/steward-16-a-key-gives-a-deleted-jobs-id.py` | open |
+| [trace-01](bug-trace-01-python-lists-a-stale-nodes-jobs-as-all.md) | `cluster.jobs()` gives a stale node's list as all the jobs | wrong answer | `bugs/trace-01-python-lists-a-stale-nodes-jobs-as-all.py` | open |
+| [vault-01](bug-vault-01-a-done-jobs-id-reads-in-part-during-a-restore.md) | a done job's id reads in part during a restore | wrong answer | `system/test_partly_restored.py` | fixed |
+| [watch-01](bug-watch-01-a-restored-jobs-latest-id-is-denied.md) | a restored job's latest id was denied (also vault-02) | wrong answer | `system/test_backups_hold.py` | fixed |
+| [watch-02](bug-watch-02-without-a-coordinator-a-cancelled-job-is-short-in-silence.md) | without a coordinator, a cancelled job reads short, in silence | wrong answer | `sim/stories/stopped_jobs_test.cpp` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -587,6 +672,7 @@ Worst class first. Each entry names its test in full.
 | [pages-07](bug-pages-07-a-worker-reads-its-nodes-cache.md) | a C++ physics can read other jobs' wind in its node's cache | security | `system/test_guest.py` | fixed |
 | [books-03](bug-books-03-a-folder-under-an-open-one-is-taken.md) | a folder is taken though another user can change one above it | security | `system/test_folders.py` | fixed |
 | [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | fixed |
+| [link-15](bug-link-15-a-secret-under-inputs.md) | a secret under `inputs` was stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -710,6 +796,17 @@ Worst class first. Each entry names its test in full.
 | [tally-03](bug-tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.md) | one dead disk makes every `submit` fail, if there are thousands of old jobs | hang or crash | `bugs/tally-03-one-dead-disk-and-many-old-jobs-fail-every-submit.py` | fixed |
 | [audit-05](bug-audit-05-an-export-crashes-if-its-file-cannot-be-closed.md) | an export crashes if its file cannot be closed | hang or crash | `system/test_export_safety.py` | fixed |
 | [leads-05](bug-leads-05-a-spare-lock-on-nfs.md) | a `spare.lock` keeps a node from starting on NFS | hang or crash | `system/test_odd_machines.py` | fixed |
+| [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | hang or crash | `unit/client/verifier_test.cpp` | fixed |
+| [brink-03](bug-brink-03-a-new-slow-disk-among-old-jobs-fails-submit.md) | beside many old jobs, a newcomer with a slow disk makes `submit` fail | hang or crash | `bugs/brink-03-a-new-slow-disk-among-old-jobs-fails-submit.py` | open |
+| [churn-cliff](bug-churn-cliff-a-job-under-churn-may-not-end.md) | on starved machines, a job under churn may not end | hang or crash | none | open |
+| [full-old-back-up](bug-full-old-back-up-no-room-to-reseal.md) | a back-up that 0.13.0 opened cannot start on a full disk | hang or crash | `system/test_old_notes.py` | open |
+| [hunch-07](bug-hunch-07-an-edit-among-very-many-files-pauses-for-good.md) | an edit among over 32,768 files pauses a job for good | hang or crash | `system/test_wind_copies.py` | fixed |
+| [lost-etcd](bug-lost-etcd-and-a-disk-stop-all-jobs.md) | after etcd and a listed disk are lost, all jobs wait for a person | hang or crash | `bugs/lost-etcd-and-a-disk-stop-all-jobs.py` | open |
+| [noted-14](bug-noted-14-a-whole-cancelled-job-holds-up-drain.md) | a cancelled job that lacks nothing holds up `drain` for ever | hang or crash | `unit/control/marks_test.cpp` | fixed |
+| [steward-10](bug-steward-10-a-place-that-hangs-for-the-nodes.md) | `backup` and `restore` wait for ever if the place hangs only for the nodes | hang or crash | `bugs/steward-10-a-place-that-hangs-for-the-nodes.py` | open |
+| [vault-03](bug-vault-03-restore-cannot-give-back-a-lost-job.md) | `restore` could not give back a job that the cluster had lost | hang or crash | `system/test_backups_hold.py` | fixed |
+| [vault-06](bug-vault-06-a-forgotten-node-wakes-as-its-number-passes.md) | a forgotten node that woke as its number passed stopped the cluster | hang or crash | `unit/control/histories_test.cpp` | fixed |
+| [watch-03](bug-watch-03-a-damaged-disk-list-is-never-mended.md) | a damaged disk list was never mended (also noted-13) | hang or crash | `unit/control/histories_test.cpp` | fixed |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -954,4 +1051,40 @@ Worst class first. Each entry names its test in full.
 | [closing-01](bug-closing-01-opening-a-back-up-overwrites-a-running-clusters-file.md) | opening a back-up overwrites a running cluster's file | other promise | `system/test_backups.py` | fixed |
 | [final-02](bug-final-02-a-move-overwrites-the-file-of-a-running-back-up.md) | a move overwrites the file of a running back-up | other promise | `system/test_moving_safely.py` | fixed |
 | [final-03](bug-final-03-a-restored-job-is-done-and-99-percent-stepped.md) | a restored job is done, and 99% stepped | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [custody-05](bug-custody-05-verify-waits-for-a-holder-whose-reads-hang.md) | `verify` waits for minutes beside a holder whose reads hang | crash or hang | `unit/client/verifier_test.cpp` | fixed |
+| [bucket-overwrite](bug-bucket-overwrite-a-failed-export-leaves-no-store.md) | a failed export to a bucket left no store | other promise | `system/test_exports_keep_what_is_there.py` | fixed |
+| [edge-02](bug-edge-02-many-readers-fill-a-nodes-memory.md) | many readers fill a node's memory | other promise | `bugs/edge-02-many-readers-fill-a-nodes-memory.py` | open |
+| [edge-03](bug-edge-03-every-stored-job-slows-every-later-one.md) | every stored job slows every later one | other promise | `bugs/edge-03-every-stored-job-slows-every-later-one.py` | open |
+| [false-absence](bug-false-absence-a-sound-node-is-called-absent.md) | a sound node is called absent as a job begins | other promise | none | open |
+| [ferry](bug-ferry-a-piece-of-seeds-stays-in-etcd.md) | a piece of seeds stays in etcd, or is sent again and again | other promise | none | open |
+| [field-24b](bug-field-24b-members-appended-to-zarr-2.md) | members that were appended to a Zarr 2 store are refused | other promise | `bugs/field-24b-members-appended-to-zarr-2.py` | open |
+| [field-25b](bug-field-25b-zarr-2-behind-a-cache-that-forbids.md) | a Zarr 2 store behind a cache that forbids is refused | other promise | `bugs/field-25b-zarr-2-behind-a-cache-that-forbids.py` | open |
+| [field-35](bug-field-35-the-advice-for-plain-columns-is-refused.md) | the advice for soundings without kernels is refused | other promise | `bugs/field-35-the-advice-for-plain-columns-is-refused.py` | open |
+| [field-43](bug-field-43-gfss-first-file-has-no-rain.md) | a GFS forecast is refused since its first file has no rain | other promise | `bugs/field-43-gfss-first-file-has-no-rain.py` | open |
+| [gauge-04](bug-gauge-04-negative-emissions-are-taken-for-a-sign.md) | "negative emissions" in a comment are taken for the flux's sign | other promise | `bugs/gauge-04-negative-emissions-are-taken-for-a-sign.py` | open |
+| [gauge-05](bug-gauge-05-leaving-by-a-side-spoils-a-product.md) | a particle that leaves by a side makes a product NaN | other promise | `bugs/gauge-05-leaving-by-a-side-spoils-a-product.py` | open |
+| [gauge-07](bug-gauge-07-low-stations-are-slow-under-300-hpa.md) | low stations are slow to check if the levels end at 300 hPa | other promise | `bugs/gauge-07-low-stations-are-slow-under-300-hpa.py` | open |
+| [hunch-03](bug-hunch-03-a-back-up-after-an-upgrade-has-no-seeds.md) | after an upgrade, `backup` left out seeds in silence | other promise | `system/test_backups_hold.py` | fixed |
+| [hunch-04](bug-hunch-04-plot-takes-names-for-formulas.md) | `plot` took names for formulas | other promise | `system/test_plot.py` | fixed |
+| [hunch-05](bug-hunch-05-a-failed-stat-drops-a-job.md) | a failed `stat` struck a job from a back-up's list | other promise | `system/test_backups_hold.py` | fixed |
+| [hunch-06](bug-hunch-06-uploads-at-once-are-all-refused.md) | uploads at once are all refused | other promise | `bugs/hunch-06-uploads-at-once-are-all-refused.py` | open |
+| [large-wind-moved](bug-large-wind-moved-a-file-that-is-put-back-fails-a-job.md) | a large wind's file that is moved and put back fails the job | other promise | `system/test_wind_copies.py` | fixed in part |
+| [link-07](bug-link-07-a-repeat-with-its-key.md) | a repeat with its key was refused | other promise | `system/test_submit_keys.py` | fixed |
+| [link-08](bug-link-08-nodes-go-on-writing.md) | nodes went on writing an interrupted export | other promise | `system/test_exports_keep_what_is_there.py` | fixed |
+| [link-11](bug-link-11-one-broken-listing.md) | one broken listing was not asked for again | other promise | `system/test_exports_keep_what_is_there.py` | fixed |
+| [link-12](bug-link-12-a-short-run-on-a-long-local-archive-is-refused.md) | a short run on a long local archive is refused | other promise | `system/test_short_cuts.py` | fixed |
+| [many-03](bug-many-03-small-jobs-spread-over-all-nodes.md) | small jobs spread over all nodes | other promise | `bugs/many-03-small-jobs-spread-over-all-nodes.py` | open |
+| [needless-warning](bug-needless-warning-whole-reads-warn-of-losses.md) | whole reads of a cancelled job warn of losses | other promise | `sim/stories/stopped_jobs_test.cpp` | fixed |
+| [rare-refusals](bug-rare-refusals-of-sound-input.md) | five kinds of sound input are refused | other promise | none | open |
+| [roll-01](bug-roll-01-a-large-state.md) | a large State takes over a minute to compile | other promise | `system/test_simple_steps.py` | fixed |
+| [roll-03](bug-roll-03-a-recount-goes-by-the-memory-at-submit.md) | a recount goes by the nodes' memory at `submit` | other promise | `bugs/roll-03-a-recount-goes-by-the-memory-at-submit.py` | open |
+| [slow-mending](bug-slow-mending-of-tiny-chunks.md) | very many tiny chunks are mended slowly | other promise | none | open |
+| [steward-09](bug-steward-09-a-restored-jobs-old-id-needs-etcd.md) | a restored job's old id cannot be read while etcd is down | other promise | `bugs/steward-09-a-restored-jobs-old-id-needs-etcd.py` | open |
+| [steward-12](bug-steward-12-overlapping-back-ups-drop-a-job-from-the-list.md) | overlapping back-ups drop a job from the list | other promise | `bugs/steward-12-overlapping-back-ups-drop-a-job-from-the-list.py` | open |
+| [steward-13](bug-steward-13-a-node-that-checks-its-disk-fails-a-restore.md) | one node that checks its disk makes `restore` fail | other promise | `bugs/steward-13-a-node-that-checks-its-disk-fails-a-restore.py` | open |
+| [steward-14](bug-steward-14-nodes-run-errands-for-the-cluster-whose-file-is-there-now.md) | nodes run errands for whichever cluster's file is now at their path | other promise | `bugs/steward-14-nodes-run-errands-for-the-cluster-whose-file-is-there-now.py` | open |
+| [trace-02](bug-trace-02-an-export-of-lost-results-says-nothing.md) | a partial export of lost results says nothing, with `--where` or from Python | other promise | `system/test_departures.py` | fixed |
+| [trace-03](bug-trace-03-drain-of-a-zone-passes-over-a-node-that-is-not-back.md) | `drain --zone` passes over a node that is not back since a stop of all | other promise | `bugs/trace-03-drain-of-a-zone-passes-over-a-node-that-is-not-back.py` | open |
+| [vault-04](bug-vault-04-a-nodes-worse-copy-condemns-a-back-up.md) | a node's worse copy made a sound back-up pass for damaged | other promise | `system/test_backups_hold.py` | fixed |
+| [vault-05](bug-vault-05-backup-fails-whenever-jobs-cannot-run.md) | `backup` failed whenever no job could run | other promise | `system/test_backups_hold.py` | fixed |
+| [vault-08](bug-vault-08-a-drained-node-takes-a-restores-copies.md) | a drained node took a restore's copies | other promise | `unit/store/garbled_writes_test.cpp` | fixed |
+| [watch-04](bug-watch-04-an-unfinished-job-shows-as-wholly-stepped.md) | an unfinished job shows as wholly stepped | other promise | `unit/control/marks_test.cpp` | fixed |

@@ -25,6 +25,8 @@ DOCUMENTS = [
     for path in sorted(ROOT.glob(pattern))
 ]
 JOURNAL = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("journal/**/*.md"))]
+# This section of the README must name every open bug, so its words are not counted.
+KNOWN_ISSUES = re.compile(r"^## Known issues\n.*?(?=^## )", re.M | re.S)
 
 
 class Block(NamedTuple):
@@ -131,6 +133,13 @@ def test_the_journals_index_is_complete(folder):
     assert {path.name for path in (ROOT / folder).glob("*.md")} == {"README.md", *listed}
 
 
+def test_the_known_issues_are_the_open_bugs():
+    entries = (ROOT / "journal/bugs").glob("bug-*.md")
+    still_open = {path.name for path in entries if re.search(r"^- State: (open|fixed in part)", path.read_text(), re.M)}
+    section = KNOWN_ISSUES.search((ROOT / "README.md").read_text())[0]
+    assert set(re.findall(r"journal/bugs/(bug-[^)#]*)", section)) == still_open
+
+
 @pytest.mark.parametrize(("pattern", "words_max"), [("docs/*.md", 33_000), ("README.md", 700)])
 def test_the_documents_stay_short(pattern, words_max):
-    assert sum(len(page.read_text().split()) for page in ROOT.glob(pattern)) <= words_max
+    assert sum(len(KNOWN_ISSUES.sub("", page.read_text()).split()) for page in ROOT.glob(pattern)) <= words_max
