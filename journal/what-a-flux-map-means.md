@@ -23,10 +23,15 @@ No key is new. `units = "kg gas m-2 s-1"` says that a mass is the gas's own, and
 
 A file's attributes may describe other variables, so they raise no suspicion against one that calls itself an emission. Attributes on people, papers and axes are left out: `geospatial_vertical_positive` is no flux's sign, and Helsinki is no sink.
 
+## Labels
+
+A list of words for sinks missed "consumption", "removals" and "influx", so the rule is turned round. If nothing declares the sign, and neither the variable nor its file's title is called an emission,
+every word of its labels must be in a closed set of neutral ones (src/job/flux/wording.cpp). A gap in that set costs a key, and no wrong number. Names of variables and comments are too free for that, and still meet only the list of sinks.
+
 ## Marks
 
 A bound in kg m-2 s-1 finds -1 in those units, but not -99 in µmol. Digits find -99, but sound maps reach that too. So a customary mark counts only if no value comes within half of it,
-and any other negative whole number if it is repeated and 100 times all the rest. Uptake of 0.5 kg m-2 s-1 is always refused. A mark of -1 among values near 1 passes.
+and any other negative whole number if it is repeated and 100 times all the rest. Uptake of 0.5 kg m-2 s-1 is always refused. A byte's end or a few nines count if repeated and 10 times all the rest, or else 100 times. A mark of -1 among values near 1 passes.
 
 ## What needs a key now
 
@@ -43,5 +48,5 @@ No map of the examples or the other tests needs a new key. Two cases of `test_un
 ## Wrong guesses
 
 - "Emission" in ECMWF's names does not mean upward: as we recall it, the IFS counts anthropogenic emissions as negative too. Only fires are let through.
-- Sorting listed files by their dates would put a January before the December that a user had listed first. That is refused. A file that is listed twice still repeats.
+- Sorting listed files by their dates would put a January before the December that a user had listed first. That is refused, unless both are of one year and `start` puts the seam at a New Year. A file that is listed twice still repeats.
 - Sixty further headers, tried by hand after the tests passed, showed that `species = "C"`, "N2O-N", "air-sea flux" and "absorbed" passed. They no longer do, and others surely will. `describe` shows the result for that reason.

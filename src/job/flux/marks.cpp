@@ -30,6 +30,13 @@ bool is_a_customary_mark(double size, bool is_negative) {
          (is_negative && is_among({99, 99.9, 99.99, 127, 128, 888, 8888}));
 }
 
+// A byte's end, or a few nines. Sound maps have such values too, so they count only far from all others.
+bool is_a_small_mark(double size, bool is_negative) {
+  for (const double mark : {9.9, 9.99, 9.999, 99.0, 99.9, 99.99, 99.999, 127.0, 254.0, 255.0})
+    if (static_cast<float>(mark) == static_cast<float>(size)) return true;
+  return is_negative && size == 9;
+}
+
 }  // namespace
 
 std::optional<double> mark_among(const Extreme& negative, const Extreme& positive, double rate) {
@@ -39,6 +46,7 @@ std::optional<double> mark_among(const Extreme& negative, const Extreme& positiv
     const bool is_impossible = size * rate >= rate_max,
                stands_apart = own.count > 1 && others > 0 && size >= 100 * others;
     if (has_the_digits_of_a_mark(size) || (is_a_customary_mark(size, is_negative) && own.next < size / 2) ||
+        (is_a_small_mark(size, is_negative) && others > 0 && size >= (own.count > 1 ? 10 : 100) * others) ||
         (is_negative ? is_impossible || (stands_apart && size == std::floor(size))
                      : is_impossible && stands_apart))
       return is_negative ? -size : size;

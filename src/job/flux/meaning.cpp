@@ -8,7 +8,7 @@
 
 #include "dataset/cf/producers.hpp"
 #include "dataset/cf/prose.hpp"
-#include "job/flux/header.hpp"
+#include "job/flux/wording.hpp"
 #include "job/molar_mass.hpp"
 
 namespace tidewright::job::flux {
@@ -60,35 +60,6 @@ class Question {
   bool is_declared_ = false;
 };
 
-bool names_a_sink(const Remark& remark) {
-  static const std::regex sink(
-      "downward|uptake| sinks? |deposition|sequestr|absor[bp]|photosynth|productivity|"
-      "(primary|ecosystem|biome|biospheric) production|(into|(air|atmosphere) to) (the "
-      ")?(ocean|sea|land)|air sea|"
-      "(out of|from) (the )?atmosphere| (gpp|npp|nep|nbp|fgco2) ");
-  return std::regex_search(remark.words, sink);
-}
-
-bool names_a_source(const Remark& remark) {
-  return remark.has(
-      {"emission", " emis ", " emi ", "sources", "respiration", "fire", "fossil", "outgassing"});
-}
-
-// As sign_in(), which knows only up and down.
-Said sign_of(const Remark& remark) {
-  const Said said = sign_in(remark.attribute, remark.text);
-  if (said != Said::unknown || remark.text.size() > 2000) return said;
-  static const std::regex up(R"(\b((in)?to (the )?(atmosphere|air)|emissions?|sources?|outgassing)\b)",
-                             std::regex::icase),
-      down(
-          R"(\b((in)?to (the )?(ocean|sea|land|surface)|(out of|from) (the )?(atmosphere|air)|uptake|sinks?)\b)",
-          std::regex::icase),
-      repeated(R"(\b(upward|downward)( +\1\b)+)");
-  const std::string ways =
-      std::regex_replace(std::regex_replace(remark.text, up, "upward"), down, "downward");
-  return sign_in(remark.attribute, std::regex_replace(ways, repeated, "$1"));
-}
-
 // The evidence that it was GRIB or is ECMWF's, which counts most fluxes downward and says so nowhere.
 std::string trace_of_grib(const Variable& variable) {
   const dataset::Array& array = variable.array();
@@ -119,9 +90,10 @@ std::optional<Basis> basis_stated_in(const Remark& remark) {
 // Whether they speak of carbon itself, and not of a compound or an aerosol.
 bool names_carbon(const Remark& remark) {
   std::string words = remark.words;
-  for (const char* other : {"carbon di", "carbon monoxide", "carbon tetra", "carbon tracker",
-                            "carbon project", "black carbon", "organic carbon"})
+  for (const char* other :
+       {"carbon di", "carbon monoxide", "carbon tetra", "carbon tracker", "carbon project", "black carbon"})
     boost::erase_all(words, other);
+  if (!remark.is_own) boost::erase_all(words, "organic carbon");
   return has_any_of(words, {" carbon ", " c flux", " c emission", " 44 12 "});
 }
 
@@ -135,6 +107,7 @@ class Reader {
     Meaning& meaning = reading.meaning;
     const Units::Size size = read_size(meaning);
     check_kind_of_total(size, has_time_bounds);
+    heed_sums_and_means(meaning);
     const auto [way, of_sign] = read_sign();
     const auto [basis, of_basis] = read_basis(size);
     reading.of_mass = fmt::format(R"({} "{}")", key_units_ ? "the key units =" : "its units",
@@ -202,19 +175,12 @@ class Reader {
   // Each value must be a rate, or the amount of its own record.
   void check_kind_of_total(Units::Size size, bool has_time_bounds) const {
     static const std::regex statistic(R"(: *(max|min|standard_dev|variance|range|mode|median))",
-                                      std::regex::icase),
-        summed(R"(time: *sum)"), per_second(R"((/ ?|\b)s(ec(ond)?)?(\^|\*\*)?(-1)?$)");
+                                      std::regex::icase);
     const std::string methods = array_.text("cell_methods").substr(0, 1000);
     if (std::regex_search(methods, statistic) ||
         has_any_of(array_.text("standard_name"), {" standard_error"}))
       refuse("variable",
              "is a statistic of a flux, by its cell_methods or standard_name; name the flux itself");
-    if (size.per == Per::second && std::regex_search(methods, summed) &&
-        std::regex_search(units().text, per_second))
-      refuse("units",
-             fmt::format(R"(is in "{}", but its cell_methods say that it was summed over time; give it the )"
-                         "mean instead, or correct that attribute",
-                         units().text));
     if (size.per != Per::record) return;
     std::string doubt =
         has_any_of(history_of(variable_), {"cumsum"}) ? "a cumulative sum in its history" : "";
@@ -233,22 +199,61 @@ class Reader {
                       doubt, units().given));
   }
 
+  // Tools keep the units when they sum rates or average amounts over time, and neither then has those units.
+  void heed_sums_and_means(Meaning& meaning) const {
+    static const std::string over_time = R"(\b(\w*time\w*|t|date|day|month|year): *(\w+: *)*)",
+                             of_cdo = R"(\b(hour|day|mon|seas|year|yearmon|tim|timsel|run))";
+    // A climatology's "mean over years" leaves each record's period as it was.
+    static const std::regex summed(over_time + "sum", std::regex::icase),
+        averaged(over_time + "mean(?! +over)", std::regex::icase), summed_by_cdo(of_cdo + R"(sum\b)"),
+        averaged_by_cdo(of_cdo + R"((mean|avg)\b)");
+    const std::string methods = array_.text("cell_methods").substr(0, 1000),
+                      history = history_of(variable_).substr(0, 1 << 16);
+    if (meaning.per == Per::record || meaning.record_s) {
+      const bool by_methods = std::regex_search(methods, averaged);
+      if (!by_methods && !std::regex_search(history, averaged_by_cdo)) return;
+      if (!meaning.record_s)
+        refuse("units",
+               fmt::format(R"(is an amount, but by its {} a mean over time; add the period that each )"
+                           R"(amount had before that, as in units = "{} day-1")",
+                           by_methods ? "cell_methods" : "history", units().given));
+      // That period need not be a record's.
+      if (is_near(*meaning.record_s, units().seconds(), 1e-6)) meaning.record_s.reset();
+      return;
+    }
+    if (std::regex_search(methods, summed)) {
+      meaning.summed_s = units().seconds();
+      if (meaning.summed_s == 1)
+        refuse(
+            "units",
+            fmt::format(R"(is in "{}", but its cell_methods say that it was summed over time; give it the )"
+                        "mean instead, or correct that attribute",
+                        units().text));
+    }
+    if (!key_units_ && std::regex_search(history, summed_by_cdo))
+      refuse("units",
+             fmt::format(R"(is a rate, but by its history it was summed over time; give it the mean )"
+                         R"(instead, or if its units are true of the sum, add units = "{}")",
+                         units().given));
+  }
+
   Question<Basis> hear_basis() const {
     Question<Basis> question;
     if (own_units_.basis)
       question.declare(*own_units_.basis, fmt::format(R"(units = "{:.200}")", units_in_file(array_)));
-    // The mass of such an aerosol is its carbon.
-    const bool is_soot = std::ranges::any_of(remarks_, [](const Remark& remark) {
-      return remark.is_own && remark.has({"black carbon", "organic carbon", "elemental carbon",
-                                          "brown carbon", " bc ", " oc ", " bcfire ", " ocfire "});
-    });
+    const bool is_soot = is_of_soot(remarks_),
+               is_named_as_a_gas = has_any_of(array_.text("standard_name"),
+                                              {"expressed_as", "mass_content_of", "mass_flux_of"});
     for (const Remark& remark : remarks_) {
       if (is_any_of(remark.attribute, {"units"}) && remark.is_own) continue;
       const std::optional<Basis> stated = basis_stated_in(remark);
       const bool is_carbon =
           stated == Basis::carbon || ((remark.is_own || !is_a_source_) && names_carbon(remark));
-      if (is_soot && is_carbon) continue;
-      if (remark.is_own && is_any_of(remark.attribute, {"standard_name", "expressed_as"})) {
+      const bool declares = remark.is_own && is_any_of(remark.attribute, {"standard_name", "expressed_as"});
+      // The mass of soot is its carbon. Only its own words can take back a declaration.
+      if (is_carbon && (declares ? remark.has({"aerosol", "black carbon", "elemental carbon"}) : is_soot))
+        continue;
+      if (declares) {
         if (stated || is_carbon)
           question.declare(stated.value_or(Basis::carbon), remark.quoted());
         else if (remark.attribute == "expressed_as" ||
@@ -256,6 +261,9 @@ class Reader {
           question.declare(Basis::gas, remark.quoted());
       } else if (stated && remark.is_own && !own_units_.basis && !remark.is_one_word()) {
         question.state(*stated, remark.quoted());
+      } else if (is_carbon && is_named_as_a_gas && !own_units_.basis && remark.is_own &&
+                 remark.attribute == "long_name") {
+        question.state(Basis::carbon, remark.quoted());  // a mere suspicion would yield to the standard name
       } else if (stated || is_carbon || (remark.is_own && remark.has({"equivalent", " gwp "}))) {
         question.suspect(remark.quoted());
       }
@@ -339,6 +347,8 @@ class Reader {
                                                  (names_a_sink(remark) && !names_a_source(remark))))
         question.suspect(remark.quoted());
     }
+    if (const Remark* label = label_in_doubt(remarks_); label && !question.against(Said::down))
+      question.suspect(label->quoted());
     // Tools keep the attributes of what they negate.
     if (has_any_of(history_of(variable_), {"mulc,-1"}) && question.against(Said::up))
       question.state(Said::up, "a history in which it was negated");

@@ -19,6 +19,8 @@ struct Meaning {
   // If the file has amounts and the key `units` makes them rates: the seconds that each record must then
   // last.
   std::optional<double> record_s;
+  // Likewise, if the file has sums over time in the units of a rate.
+  std::optional<double> summed_s;
   double molar_mass =
       0;  // of the gas in g/mol, if the key gives that, and not only its share for a carbon atom
 

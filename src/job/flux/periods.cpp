@@ -79,9 +79,27 @@ std::vector<int> places_by_dates(std::span<Period> records, std::span<const Date
   return places;
 }
 
-// By the keys `start` and `every`, which move any dates that the records have.
-void count_off(std::vector<Period>& records, std::span<const Dates> files, Per per, Calendar calendar,
-               const Section& keys) {
+// Whether the file of `next` goes on from the end of the series' year with the start of that same year.
+bool wraps_round_the_year(std::span<const Period> series, const Period& next, std::span<const Dates> files,
+                          int months, double length) {
+  const Calendar calendar = files[next.file].times->calendar;
+  double first = middle_of(next, files), last = first;
+  for (std::uint64_t record = 0; record < files[next.file].records; ++record) {
+    const double middle = middle_of({next.file, record}, files);
+    first = std::min(first, middle), last = std::max(last, middle);
+  }
+  if (months == 12 || last >= middle_of(series.front(), files)) return false;
+  const auto middle = [&](const Period& record) { return middle_of(record, files); };
+  const double latest = middle(std::ranges::max(series, {}, middle)),
+               year = start_of(first, 12, 1, calendar) - start_of(first, 12, 0, calendar);
+  return last < middle(std::ranges::min(series, {}, middle)) &&
+         start_of(latest, 12, 0, calendar) == start_of(first, 12, 0, calendar) &&
+         periods_between(first + year - latest, months, length) == 1;
+}
+
+// By the keys `start` and `every`, which move any dates that the records have. The run begins at `wanted`.
+void count_off(std::vector<Period>& records, std::span<const Dates> files, bool are_amounts, double wanted,
+               Calendar calendar, const Section& keys) {
   keys.value("start", "2020-01-01");
   const std::optional<double> start =
       seconds_since_1970(date_in(keys, "start").value_or(field::Date()), calendar);
@@ -97,27 +115,46 @@ void count_off(std::vector<Period>& records, std::span<const Dates> files, Per p
   const auto edge = [&](int n) {
     return months > 0 ? start_of(*start, 1, n * months, calendar) : *start + n * length;
   };
-  // A series of dated files ends at one without dates, or at one that is listed again so as to repeat it.
+  // A series of dated files ends at one without dates, at one that is listed again so as to repeat it, or
+  // where a year's start follows its end.
   int next = 0;
   for (std::size_t first = 0, end = 0; first < records.size(); first = end) {
     const bool has_dates = files[records[first].file].times.has_value();
     std::set<std::string_view> paths = {files[records[first].file].path};
+    bool wraps = false;
     for (end = first + 1; has_dates && end < records.size(); ++end) {
       const Dates& file = files[records[end].file];
-      if (records[end].file != records[end - 1].file && (!file.times || !paths.insert(file.path).second))
-        break;
+      if (records[end].file == records[end - 1].file) continue;
+      if (!file.times || !paths.insert(file.path).second) break;
+      wraps = wraps_round_the_year(std::span(records).subspan(first, end - first), records[end], files,
+                                   months, length);
+      if (wraps) break;
     }
     const std::span series = std::span(records).subspan(first, end - first);
     const std::vector<int> places =
         has_dates ? places_by_dates(series, files, months, length, keys) : std::vector{0};
     for (std::size_t i = 0; i < series.size(); ++i)
       series[i].time = {edge(next + places[i]), edge(next + places[i] + 1)};
+    // A gap moves all later records. One that the run meets is refused with the other gaps.
+    for (std::size_t i = 1; i < series.size(); ++i)
+      if (places[i] > places[i - 1] + 1 && series[i].time[0] <= wanted)
+        keys.refuse(
+            "files",
+            fmt::format("their own times have a gap before {} in {}, so it is in doubt where start puts "
+                        "what follows; add what is missing, begin the list and start after the gap, or "
+                        "if the records are to follow one another, remove their times",
+                        text_of(middle_of(series[i], files), files[series[i].file].times->calendar),
+                        files[series[i].file].path));
     next += places.back() + 1;
+    if (wraps && edge(next) != start_of(edge(next), 12, 0, calendar))
+      keys.refuse("files",
+                  fmt::format("{} begins a year, but start puts it at {}; list the files in order, or "
+                              "correct start",
+                              files[records[end].file].path, text_of(edge(next), calendar)));
   }
   // A lone rate may hold for any time, but an amount is that of its bounds. Those may leave out their last
   // day.
-  if (const std::optional<Times>& times = files[0].times;
-      per == Per::record && times && !times->means.empty()) {
+  if (const std::optional<Times>& times = files[0].times; are_amounts && times && !times->means.empty()) {
     const double own = times->means[0].end - times->means[0].begin, given = edge(1) - edge(0);
     if (own > 1.15 * given || own < given - std::max(0.15 * given, std::min(given / 2, day_s)))
       keys.refuse("every",
@@ -177,6 +214,17 @@ void check_ends(std::span<const Period> records, std::span<const Dates> files, C
                 const Section& keys) {
   for (std::size_t i = 0; i < records.size(); ++i) {
     const auto [begin, end] = records[i].time;
+    // CDO bounds a sum of twelve months that have no bounds by January's time and December's.
+    if (const double year = start_of(begin, 12, 0, calendar);
+        date_at(begin, calendar).month == 1 &&
+        start_of(end, 1, 0, calendar) == start_of(year, 1, 11, calendar) && end - begin < 337 * day_s &&
+        (i + 1 == records.size() || records[i + 1].time[0] > end))
+      keys.refuse(
+          "start",
+          fmt::format("the bounds of {} end at {}, a month short of a year, so the period of its amount "
+                      R"(is in doubt; if that is the whole year, add start = {}, every = "year")",
+                      files[records[i].file].path, text_of(end, calendar),
+                      text_of(start_of(records[0].time[0], 12, 0, calendar), calendar)));
     const bool is_last = i + 1 == records.size();
     if (is_last && i > 0) return;  // it is like the others
     if (is_last && begin != start_of(begin, 1, 0, calendar)) return;
@@ -323,7 +371,7 @@ std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, co
     keys.refuse("dated", R"(must be "start", "middle" or "end")");
   if (keys.has("start") || keys.has("every")) {
     if (keys.has("dated")) keys.refuse("dated", "start and every give the times; remove one or the other");
-    count_off(records, files, per, calendar, keys);
+    count_off(records, files, per == Per::record || meaning.summed_s, wanted[0], calendar, keys);
   } else if (files.size() > 1 || files[0].times) {
     date(records, files, per, calendar, keys);
   } else if (per == Per::record) {
@@ -352,6 +400,14 @@ std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, co
                   fmt::format("{} has an amount for {:g} hours, which the time in this key contradicts; give "
                               "that time, or remove the key",
                               files[record.file].path, own / 3600));
+    if (const double own = record.time[1] - record.time[0]; meaning.summed_s &&
+                                                            (keys.has("start") || files[0].times) &&
+                                                            std::abs(own / *meaning.summed_s - 1) > 0.12)
+      keys.refuse(
+          "files",
+          fmt::format("by its cell_methods {} was summed over time, for {:g} hours, but its units are for "
+                      "{:g}; give the mean instead, or take the time out of its attribute units",
+                      files[record.file].path, own / 3600, *meaning.summed_s / 3600));
     while (reached < end) {
       Span unit = per == Per::second ? Span{0, 1} : record.time;
       const int months = per == Per::month ? 1 : per == Per::year ? 12 : 0;

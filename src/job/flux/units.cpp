@@ -60,6 +60,20 @@ Units::Units(const std::string& written) : given(written.substr(0, letters_max +
   size = size_of(for_udunits(text));
 }
 
+double Units::seconds() const {
+  constexpr double day_s = 86'400;
+  if (size && size->per != Per::second) return (size->per == Per::month ? 30.4 : 365) * day_s;
+  static const std::regex time(R"((?:[ /(.](\d{1,6}) ?|\b)(min(?:ute)?|h|hr|hour|d|day|week)s?\b)",
+                               std::regex::icase);
+  std::smatch found;
+  if (!std::regex_search(text, found, time)) return 1;
+  const int letter = std::tolower(found.str(2)[0]);
+  return (found[1].matched ? std::stod(found.str(1)) : 1) * (letter == 'm'   ? 60
+                                                             : letter == 'h' ? 3600
+                                                             : letter == 'd' ? day_s
+                                                                             : 7 * day_s);
+}
+
 std::string Units::of(std::string_view name) const {
   static const std::regex amount(R"(^[^A-Za-z]*(\d[eE][-+]?\d+ *)?(metric )?[A-Za-z]+)");
   std::smatch found;

@@ -23,6 +23,8 @@ struct Units {
   explicit Units(const std::string& written);
   // The same units, said to be of that substance: "kg C m-2 s-1".
   std::string of(std::string_view name) const;
+  // The length of a rate's time, such as 10,800 for "kg 3h-1". That of a month or a year is the usual one.
+  double seconds() const;
 
   std::string given;
   std::string text;            // as given, but without the substance
