@@ -74,15 +74,6 @@ std::string why_signs_conflict(const field::Description& field, std::string_view
       name);
 }
 
-// Values are often turned round or differenced under their old headers, and then the key is the only remedy.
-void warn_of_overruling(std::string_view key, std::string_view name, std::string_view what) {
-  fmt::print(
-      stderr,
-      "tidewright: warning: [field] {} overrules the files, which give \"{}\" {}; remove it, unless its "
-      "values were changed since\n",
-      key, name, what);
-}
-
 field::Variable& variable_for(const Section& keys, const std::string& name, field::Description& field) {
   const auto found = std::ranges::find(field.variables, name, &field::Variable::name);
   if (found == field.variables.end() || found - field.variables.begin() < field.wind_components)
@@ -194,7 +185,9 @@ void read_flux_keys(const Section& keys, field::Description& field) {
     if (word != "up" && word != "down") signs.refuse(name, R"(must be "up" or "down")");
     if (const std::string why = why_signs_conflict(field, name); !why.empty()) signs.refuse(name, why);
     if (std::exchange(variable_for(signs, name, field).counts_upward, word == "up") == (word != "up"))
-      warn_of_overruling("positive", name, "the other sign");
+      signs.refuse(name,
+                   "it contradicts the files, which give the other sign; remove it, or if the values were "
+                   "turned round, correct their attributes positive and standard_name");
     std::erase_if(field.decisions,
                   [&](const field::Decision& each) { return each.subject == "sign of " + name; });
     field.decisions.push_back({"sign of " + name, word + "ward", "[field] positive"});
@@ -215,9 +208,13 @@ void read_flux_keys(const Section& keys, field::Description& field) {
                                  "remove the key, or if you have added up the sums, remove their bounds",
                                  moment_text(*reset, field)));
     const auto is_another = [&](double own) { return own > 0 && std::abs(own - length) > 0.5; };
-    if (length > 0 && length < running && variable.periods &&
+    // Rates that are labelled as sums, as flex_extract's are, come with their true units.
+    const bool is_relabelled = length == 0 && keys.section("units").has(name);
+    if (length < running && !is_relabelled && variable.periods &&
         std::ranges::any_of(*variable.periods, is_another))
-      warn_of_overruling("periods", name, "other periods");
+      periods.refuse(name,
+                     "it contradicts the files, which give other periods; remove it, or if the values "
+                     "were changed, correct or remove their bounds");
     // The key gives a period's length, and does not move a mean from its middle.
     variable.periods = std::vector{is_dated_by_middles(variable) && length != running ? -length : length};
     if (word == "none") variable.periods.reset();

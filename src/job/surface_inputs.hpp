@@ -57,7 +57,7 @@ Result<Interval> interval_at(const field::Description& field, const Reading& rea
 Result<> check_input(const field::Description& field, const Timeline& timeline, std::string_view parameter,
                      std::string_view name);
 
-// [field.positive] and [field.periods], which overrule the files, but for a reset that those show.
+// [field.positive] and [field.periods], which are refused if they contradict the files.
 void read_flux_keys(const Section& keys, field::Description& field);
 
 // A [[release]]'s.

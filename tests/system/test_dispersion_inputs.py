@@ -67,16 +67,22 @@ def test_no_key_gives_one_sign_to_files_that_declare_both(tmp_path):
         assert "upward in some files" in tidewright("reference", job, expect=2).stderr
 
 
-def test_a_key_that_contradicts_the_files_is_warned_of(tmp_path):
-    """It may have been left in from a job on other files, or the files may have been edited."""
-    for word, warnings in (("up", 0), ("down", 1)):
+def test_a_key_that_contradicts_the_files_is_refused(tmp_path):
+    """It may have been left in from a job on other files."""
+    for word, status in (("up", 0), ("down", 2)):
         job = heated(tmp_path, "heat", (256, "W m-2", UPWARD), positive={"heat": word})
-        assert tidewright("reference", job).stderr.count("overrules the files") == warnings
+        assert ("contradicts the files" in tidewright("reference", job, expect=status).stderr) == (status == 2)
     ds = air([0, 1, 2, 3], tp=([0, 1, 2, 3], "mm", {"cell_methods": "time: sum"}))
-    for begins, warnings in (([0.0, 0, 1, 2], 0), ([0.0, 0, 0, 0], 1)):
+    for begins, keys, status in (
+        ([-1.0, 0, 1, 2], {"periods": {"tp": "1h"}}, 0),
+        ([0.0, 0, 1, 2], {"periods": {"tp": "1h"}}, 0),
+        ([0.0, 0, 0, 0], {"periods": {"tp": "1h"}}, 2),
+        ([0.0, 0, 1, 2], {"periods": {"tp": "none"}}, 2),
+        ([0.0, 0, 1, 2], {"periods": {"tp": "none"}, "units": {"tp": "mm/h"}}, 0),
+    ):
         ds["time_bnds"] = (("time", "two"), np.column_stack([begins, ds.time]))
-        job = rained(tmp_path, ds, periods={"tp": "1h"})
-        assert tidewright("reference", job).stderr.count("overrules the files") == warnings
+        said = tidewright("reference", rained(tmp_path, ds, **keys), expect=status).stderr
+        assert ("contradicts the files" in said) == (status == 2)
 
 
 def test_joules_that_pass_for_watts_fail_the_job(tmp_path):
