@@ -235,7 +235,8 @@ bool needs_records(const job::Job& job, const GridRequest& request) {
   const job::Grid grid = as_requested(job, request);
   if (request.quantity != Quantity::footprint)
     return request.quantity != Quantity::deposition && Losses::needs_records(job, grid);
-  return grid.classes > 1 || needs_first_weights(job, grid) || MassLoss(job, grid).needs_records();
+  return grid.classes > 1 || needs_first_weights(job, grid) || MassLoss(job, grid).needs_records() ||
+         (!request.flux_file.empty() && Losses::needs_records(job, grid, /*is_product=*/true));
 }
 
 Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& tracks,
@@ -243,7 +244,8 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& trac
   TW_TRY(check(job, request));
   const std::uint32_t grid = *job::grid_named(job, request.grid);
   if (job.grids[grid].samples) return write_samples(job, grid, tracks, source, request);
-  Losses losses(job, job.grids[grid], request.only_member, request.quantity == Quantity::deposition);
+  Losses losses(job, job.grids[grid], request.only_member, request.quantity == Quantity::deposition,
+                !request.flux_file.empty());
   const Result<Scaling> found = read_tracks(job, tracks, request, losses);
   TW_TRY(found);
   const Scaling& scaling = *found;

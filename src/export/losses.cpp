@@ -36,22 +36,26 @@ void Losses::Onsets::include(const Onsets& other) {
 }
 
 Losses::Losses(const job::Job& job, const job::Grid& grid, std::optional<std::uint32_t> only_member,
-               bool is_deposit)
-    : job_(job), grid_(grid), bins_(divide_up(job.timeline.steps, grid.every)), is_deposit_(is_deposit) {
+               bool is_deposit, bool is_product)
+    : job_(job),
+      grid_(grid),
+      bins_(divide_up(job.timeline.steps, grid.every)),
+      is_deposit_(is_deposit),
+      has_records_(needs_records(job, grid, is_product)) {
   const std::optional<job::Outsiders>& outsiders = job.seeding.outsiders;
   for (std::uint32_t member = 0; outsiders && member < job.field.members; ++member) {
     if (only_member.value_or(member) != member || outsiders->counts.at(member) == 0) continue;
     outsiders_ += static_cast<double>(outsiders->counts[member]);
-    const bool is_past =
-        outsiders->is_past_the_levels || (job::has_open_walls(job.field) && !needs_records(job, grid));
+    const bool is_past = outsiders->is_past_the_levels || (job::has_open_walls(job.field) && !has_records_);
     const Step first = std::min(outsiders->first_release, job.timeline.steps - 1);
     by_class_[{member, any_class}] = {outsiders->may_be_within ? first : never, first,
                                       is_past ? first : never};
   }
 }
 
-bool Losses::needs_records(const job::Job& job, const job::Grid& grid) {
-  return job::has_open_walls(job.field) && grid.edges[2].empty();
+bool Losses::needs_records(const job::Job& job, const job::Grid& grid, bool is_product) {
+  return job::has_open_walls(job.field) &&
+         (grid.edges[2].empty() || (is_product && overhangs(job, grid, 2, 0)));
 }
 
 double Losses::last_value(const job::Track& track, std::string_view column) const {
@@ -82,8 +86,8 @@ void Losses::add(std::span<const job::Track> tracks) {
     } else {
       own.beyond_the_sides = last;
       // Layers have bounds of their own, which keep those near the ground known.
-      if (needs_records(job_, grid_) ? job::may_be_past_the_levels(job_.field, last_value(track, "z"))
-                                     : job::has_open_walls(job_.field))
+      if (has_records_ ? job::may_be_past_the_levels(job_.field, last_value(track, "z"))
+                       : job::has_open_walls(job_.field))
         own.past_the_levels = last;
     }
     // A physics of the user's may set the class only in its first step.

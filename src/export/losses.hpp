@@ -10,12 +10,12 @@ namespace tidewright::exports {
 class Losses {
  public:
   // `job` and `grid` must outlive it. A deposit lies on the ground, so its cells do not reach past the top
-  // level.
+  // level. A product with a flux uses only the lowest layer.
   Losses(const job::Job& job, const job::Grid& grid, std::optional<std::uint32_t> only_member,
-         bool is_deposit);
+         bool is_deposit, bool is_product = false);
 
   // Whether add() needs the tracks' values, to tell a particle that left by the top from one that landed.
-  static bool needs_records(const job::Job& job, const job::Grid& grid);
+  static bool needs_records(const job::Job& job, const job::Grid& grid, bool is_product = false);
   void add(std::span<const job::Track> tracks);  // otherwise their endings and last steps are enough
   // If `classes_are_kept`, the tracks had their values, and a lost particle is lacking only in its last
   // class.
@@ -63,7 +63,7 @@ class Losses {
   const job::Job& job_;
   const job::Grid& grid_;
   const std::uint32_t bins_;
-  const bool is_deposit_;
+  const bool is_deposit_, has_records_;
   std::array<std::vector<bool>, 3> is_beyond_;  // the field, by column, row and layer
   std::array<bool, 3> has_any_beyond_{};
   std::map<std::pair<job::Ending, std::uint32_t>, std::vector<double>>

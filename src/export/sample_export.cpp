@@ -189,7 +189,7 @@ class SampleExport {
       const Losses::Reach lost = losses_.reach(member, until);
       const bool is_reached =
           (lost.anywhere && particles[i] == 0) || (lost.past_the_levels && row.is_column());
-      is_unknown_beyond_ |= is_reached && lost.beyond_the_sides;
+      is_unknown_beyond_ |= (is_reached || lost.anywhere) && lost.beyond_the_sides;
       const bool is_unknown = row.is_dropped || is_to_come || is_reached;
       values[i] = is_unknown ? NAN : values[i] * factor / (until - from + 1);
       particles[i] = is_to_come ? NAN : particles[i] / (until - from + 1);
@@ -224,7 +224,7 @@ class SampleExport {
   std::vector<Bytes> coordinates_;   // the first variables
   std::size_t each_ = 0, mean_ = 0;  // places among the variables; `particles` and the spread follow them
   Losses losses_{job_, grid_, request_.only_member, false};
-  bool is_unknown_beyond_ = false;  // a row is, for particles that are outside the field
+  bool is_unknown_beyond_ = false;  // a row is, or may be low, for particles that are outside the field
   bool is_empty_ = true;
   job::Digest digest_;
 };

@@ -300,7 +300,8 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
     check_chosen_wind(earlier, last, job, seeds);
     for (std::size_t row = 0; row < seeds.size(); ++row) {
       if (last.endings[row] != static_cast<double>(Ending::left_domain)) continue;
-      note_outsider(job, seeds[row], (last.rows_before + row) / seeding.continued);
+      note_departure(job, seeds[row], (last.rows_before + row) / seeding.continued, last.handover,
+                     coordinates.factors[2]);
       has_departures = true;
     }
     if (last.rows_after == 0 && last.handover)

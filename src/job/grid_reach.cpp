@@ -18,7 +18,7 @@ constexpr double far = std::numeric_limits<double>::max();
 // A stored job has no values of its field, so the walls of a column are bounded by the Earth's extremes.
 constexpr double ground_pressure_min = 30'000, ground_pressure_max = 110'000;  // Pa
 constexpr double mean_temperature_min = 180;                                   // K
-constexpr double ground_altitude_max = 9000;                                   // m
+constexpr double ground_altitude_min = -450, ground_altitude_max = 9000;       // m
 constexpr double top_altitude_share_min = 0.85;  // of the top level's altitude in any other column
 
 bool has_walls(const field::Description& field) {
@@ -67,13 +67,20 @@ bool has_open_walls(const field::Description& field) {
   return field.vertical.top_and_bottom == field::Boundary::leave && has_walls(field);
 }
 
-bool may_be_past_the_levels(const field::Description& field, double z) {
+Span clear_of_the_walls(const field::Description& field) {
   const std::vector<double>& levels = field.axes[2].points;
-  // The axis is one column's, so half of its depth is left as a margin.
-  if (field.vertical.heights)
-    return !field.vertical.has_ground() || height_min(field) < 0 ||
-           !(z < (levels.front() + levels.back()) / 2);
-  return !(z > top_over(field, ground_pressure_max)) || (!field.vertical.has_ground() && z >= levels.back());
+  if (!field.vertical.heights)
+    return {top_over(field, ground_pressure_max), field.vertical.has_ground() ? far : levels.back()};
+  if (!field.vertical.has_ground()) return {0, 0};
+  // The axis is one column's, so half of its depth is left as a margin. A low top may follow the ground.
+  const double middle = (levels.front() + levels.back()) / 2;
+  return {-far,
+          height_min(field) < 0 ? std::min(middle, ground_altitude_min + middle - levels.front()) : middle};
+}
+
+bool may_be_past_the_levels(const field::Description& field, double z) {
+  const auto [low, high] = clear_of_the_walls(field);
+  return !(z > low && z < high);
 }
 
 // Warm air is thicker than the standard atmosphere.

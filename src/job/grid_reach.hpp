@@ -21,6 +21,8 @@ bool is_within_the_mesh(const field::Description& field, const Grid& grid);
 
 // Whether a particle can leave by the top or the bottom.
 bool has_open_walls(const field::Description& field);
+// Strictly between these z, a particle can have left only by a side or by the ground. The field has levels.
+Span clear_of_the_walls(const field::Description& field);
 // Whether a particle that has left the field at this z may have done so by the top, or by a bottom that is no
 // ground. The z may be NaN.
 bool may_be_past_the_levels(const field::Description& field, double z);

@@ -66,6 +66,15 @@ void note_outsider(Job& job, const Seed& seed, std::optional<std::uint32_t> memb
                                     may_be_past_the_levels(job.field, seed.position[2]));
 }
 
+void note_departure(Job& job, const Seed& seed, std::uint32_t member, const std::optional<Handover>& handover,
+                    double z_factor) {
+  note_outsider(job, seed, member);
+  if (!handover || !handover->clear) return;
+  const auto [low, high] = *handover->clear;
+  if (const double z = seed.position[2] / z_factor; !(z > low && z < high))
+    outsiders_of(job).is_past_the_levels = true;
+}
+
 Handover Handover::of(const Job& job) {
   const field::Description& field = job.field;
   Handover handover{.mesh = field.mesh ? field.mesh->hash : 0, .outsiders = job.seeding.outsiders};
@@ -74,12 +83,14 @@ Handover Handover::of(const Job& job) {
   // Where each point has its own height, the axis is only one column's at one time.
   if (const std::vector<double>& levels = field.axes[2].points; !field.vertical.heights && levels.size() > 1)
     handover.extent[2] = {levels.front(), levels.back()};
+  if (has_open_walls(field)) handover.clear = clear_of_the_walls(field);
   return handover;
 }
 
 std::string Handover::text() const {
-  std::string line = fmt::format("{} {} {} {}", fmt::join(extent[0], " "), fmt::join(extent[1], " "),
-                                 fmt::join(extent[2], " "), mesh);
+  std::string line =
+      fmt::format("{} {} {} {:d} {} {}", fmt::join(extent[0], " "), fmt::join(extent[1], " "),
+                  fmt::join(extent[2], " "), clear.has_value(), fmt::join(clear.value_or(Span{}), " "), mesh);
   if (outsiders)
     line += fmt::format(" {:d} {:d} {}", outsiders->is_past_the_levels, outsiders->may_be_within.has_value(),
                         fmt::join(outsiders->counts, " "));
@@ -90,7 +101,10 @@ std::optional<Handover> Handover::parse(const std::string& text) {
   std::istringstream words(text);
   Handover handover;
   for (Span& span : handover.extent) words >> span[0] >> span[1];
-  if (!(words >> handover.mesh)) return std::nullopt;
+  bool is_open = false;
+  Span clear{};
+  if (!(words >> is_open >> clear[0] >> clear[1] >> handover.mesh)) return std::nullopt;
+  if (is_open) handover.clear = clear;
   if (words.eof()) return handover;
   Outsiders& outsiders = handover.outsiders.emplace();
   bool may_be_within = false;

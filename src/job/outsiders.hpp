@@ -13,7 +13,8 @@ void note_outsider(Job& job, const Seed& seed, std::optional<std::uint32_t> memb
 // What a job that goes on must know of the earlier one, beside its tracks.
 struct Handover {
   Region extent{};  // of the earlier field. A mesh's x and y are 0, and so are levels that bound nothing
-  std::uint64_t mesh = 0;  // its hash, if the field has one
+  std::uint64_t mesh = 0;     // its hash, if the field has one
+  std::optional<Span> clear;  // of its walls in z, if those are open: see clear_of_the_walls()
   std::optional<Outsiders> outsiders;
 
   static Handover of(const Job& job);
@@ -21,6 +22,10 @@ struct Handover {
   std::string text() const;
   static std::optional<Handover> parse(const std::string& text);
 };
+
+// Notes a track that ended as left_domain. Whether it left by the top is asked of the earlier field too.
+void note_departure(Job& job, const Seed& seed, std::uint32_t member, const std::optional<Handover>& handover,
+                    double z_factor);
 
 // Adds the earlier outsiders to the job's. It `has_departures` if an earlier track ended as left_domain, and
 // those have been noted. `z_factor` turns the earlier z into this field's units.

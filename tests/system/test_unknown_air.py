@@ -1,5 +1,6 @@
 """Lost, dropped and departed particles, and air above the top level, are NaN or refused in every kind of result."""
 
+import os
 import warnings
 
 import mountains
@@ -8,6 +9,7 @@ import pandas as pd
 import pytest
 import tidewright as tw
 import xarray as xr
+from harness import tidewright
 from test_air_on_heights import MODELS
 from test_honest_maps import GRID, SOURCE, START, STILL, air, in_a_folder, job_file, trace  # noqa: F401
 
@@ -197,3 +199,53 @@ def test_a_footprint_does_not_pass_over_a_decay_in_the_physics_own_code(physics,
     assert footprint(physics, {"weight": name, "weight_is": kind}) / inert == pytest.approx(1 - np.exp(-1), rel=0.01)
     with warnings.catch_warnings(action="error", category=UserWarning):
         assert footprint(only_ages) == inert
+
+
+@pytest.mark.parametrize(("w", "is_known"), [(0.0, True), (3.0, False)], ids=["side", "top"])
+def test_a_product_under_a_low_open_top_is_unknown_only_if_a_particle_left_by_it(tmp_path, cluster, w, is_known):
+    data = air(u=10.0).interp(lev=[1e5, 7e4, 5e4])
+    data.assign(w=(0 * data.u + w).assign_attrs(units="Pa s-1")).to_netcdf("air.nc")
+    field = {"files": [tmp_path / "air.nc"], "wind": ["u", "v", "w"], "surface_pressure": "sp"}
+    spec = {
+        "field": field | {"top_and_bottom": "leave"},
+        "time": {"start": day(1), "runtime": "-1d", "step": "10min"},
+        "release": [{"name": "a", "place": [5, 0], "height": 50, "count": 2}],
+        "physics": {"name": "atmosphere", "parameters": STILL},
+        "grid": [GRID | {"x": [2, 8, 3], "vertical": "height", "z": [0, 1000]}],
+    }
+    flux = source_between(0, 20)
+    found = tw.Cluster(cluster.file).submit(spec).wait(progress=False).grid("g", "footprint", times=flux)
+    assert found.tidewright_left_domain == 2 and (found.mixing_ratio > 0).item() == is_known
+    assert found.equals(tw.reference_grid(spec, "g", "footprint", times=flux))
+
+
+@pytest.mark.parametrize(("parameters", "is_unknown"), [({"speed": -0.5}, True), ({"east": 3e-4}, False)])
+def test_a_taller_wind_knows_what_left_the_earlier_one_by_its_top(parameters, is_unknown):
+    air().interp(lev=[1e5, 7e4, 5e4]).to_netcdf("low.nc")
+    low = {"files": ["low.nc"], "top_and_bottom": "leave"}
+    first = trace(first_one_drifts, low, lon=[5, 5], lat=0, z=7e4, parameters=parameters)
+    sample = {"file": pd.DataFrame({"lon": [5], "lat": 0}), "radius": 1e5, "window": "1d"}
+    with pytest.warns(UserWarning, match="began outside the field"):
+        found = trace(first_one_drifts, continue_from=first, start=day(1), sample=sample)
+    assert found.mixing_ratio.isnull().item() == is_unknown
+
+
+def test_low_stations_under_a_low_top_cost_little_more(tmp_path):
+    """It counts processor time. Under 200 hPa no station at 100 m needs a look."""
+    places = np.random.default_rng(0).uniform([2, -5], [18, 5], (2000, 2))
+    pd.DataFrame(places, columns=["lon", "lat"]).assign(height=100).to_csv("rows.csv", index=False)
+
+    def seconds(top):
+        air().interp(lev=[1e5, 7e4, top]).to_netcdf("air.nc")
+        job = job_file(
+            tmp_path,
+            field={"files": [["air.nc"]] * 40, "surface_pressure": "sp"},
+            time={"start": day(0), "runtime": "1d", "step": "1h"},
+            release=[SOURCE],
+            sample=[{"name": "s", "file": "rows.csv", "radius": 2e4, "window": "1h"}],
+        )
+        before = os.times().children_user
+        tidewright("reference", job)
+        return os.times().children_user - before
+
+    assert seconds(3e4) < 3 * seconds(2e4) + 1
