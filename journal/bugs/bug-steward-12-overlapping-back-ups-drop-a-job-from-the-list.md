@@ -1,8 +1,8 @@
 # steward-12: overlapping back-ups drop a job from the list
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/steward-12-overlapping-back-ups-drop-a-job-from-the-list.py`
+- State: fixed
+- Test: `tests/system/test_partial_knowledge.py::test_overlapping_back_ups_list_each_others_jobs`
 - Found by: an independent test (steward)
 
 **How it showed.** Two `backup`s to one place overlap and both exit 0, but the list lacks one's job, so `restore` calls the back-up damaged.
@@ -15,3 +15,7 @@ Promises: P381 (`backup` removes nothing), P370 (`restore` gives back what `back
 
 **Cause.** Renew_manifest (src/backup/backup.cpp) holds the latest list against a listing of folders that was made before check_whole read
 every other job's files, which takes long in a bucket. Nothing guards the list between its reading and its writing, either.
+
+**Fix.** The folders are listed after each read of the manifest, and again after each write, until the manifest has them all.
+
+**Cost.** Two more listings for each back-up.

@@ -1,8 +1,8 @@
 # steward-13: one node that checks its disk makes `restore` fail
 
 - Class: other promise
-- State: open
-- Test: `tests/bugs/steward-13-a-node-that-checks-its-disk-fails-a-restore.py`
+- State: fixed
+- Test: `tests/sim/stories/rereading_test.cpp`
 - Found by: an independent test (steward)
 
 **How it showed.** While any one node rereads its disk after a restart, `restore` exits 1, though the other nodes are ready and `submit` works.
@@ -15,3 +15,5 @@ Promises: P370 (`restore` outlasts a lost node), P15 (the others do not wait). P
 
 **Cause.** Desk::take_backed_up (src/control/coordinator/desk_changes.cpp) refuses a new job while `outlook_.gathering`, which holds for a
 minute of any node's check. The reply is not marked as advancing, and Restorer::restore (src/backup/restore.cpp) does not ask again.
+
+**Fix.** The refusal is marked as advancing for the first two minutes of gathering, so the client waits. The restore still begins only after the check, which holds it up for a minute at most.

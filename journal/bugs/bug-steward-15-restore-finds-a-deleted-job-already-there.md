@@ -1,8 +1,8 @@
 # steward-15: behind a partition, `restore` finds a deleted job "already there"
 
 - Class: wrong answer
-- State: open
-- Test: `tests/bugs/steward-15-restore-finds-a-deleted-job-already-there.py`
+- State: fixed
+- Test: `tests/sim/stories/replaced_test.cpp`
 - Found by: an independent test (steward)
 
 **How it showed.** Behind a partition, `restore` says "already there" of a job that was deleted before it began, and exits 0.
@@ -16,3 +16,7 @@ deletion can touch).
 
 **Cause.** Desk::take_backed_up (src/control/coordinator/desk_changes.cpp) names a copy from its own book, as confirmed, before it looks at
 `outlook_.trouble`, and with no check of its tenure. Client::wait and the rereading that follow accept unconfirmed answers.
+
+**Fix.** The desk serves a request that would find an earlier job, by key or as a copy, only once etcd has confirmed its tenure since the request came.
+
+**Cost.** One read of etcd for each such hit, at most 40 ms after the last. Without a quorum the command exits 1.

@@ -130,8 +130,8 @@ class Cluster:
     def jobs(self) -> list["Job"]:
         """All that are not deleted, the oldest first. status()["jobs"] has their names and states."""
         status = self.status()
-        if status["trouble"] and (not status["jobs"] or "not listed" in status["trouble"]):
-            raise TidewrightError(f"the cluster may not know all its jobs just now: {status['trouble']}")
+        if status["jobs_doubt"]:
+            raise TidewrightError(f"the cluster may not know all its jobs just now: {status['jobs_doubt']}")
         return [Job(self, each["id"]) for each in status["jobs"]]
 
     def job(self, job_id: str) -> "Job":

@@ -121,19 +121,27 @@ Result<> check_whole(const Place& place, const std::string& folder) {
   return {};
 }
 
-// It lists the jobs that have failed too, so that a restore misses them.
-Result<> renew_manifest(const Place& place, const std::vector<std::string>& folders, Manifest manifest) {
-  const auto earlier = read_manifest(place);
-  TW_TRY(earlier);
-  for (const auto& [folder, name] : earlier->value_or(Manifest())) {
-    if (std::ranges::count(folders, folder) > 0)
-      manifest.try_emplace(folder, name);
-    else if (!manifest.contains(folder))
-      fmt::print(stderr, "tidewright: warning: {} is gone, so the back-up no longer lists it\n",
-                 place.path_of(folder));
+// It lists the jobs that have failed too, so that a restore misses them. Another back-up may add folders and
+// write the manifest meanwhile, so the folders are listed after each read of it, and again after each write.
+Result<> renew_manifest(const Place& place, Manifest manifest) {
+  for (bool has_written = false;; has_written = true) {
+    const auto earlier = read_manifest(place);
+    TW_TRY(earlier);
+    const auto folders = job_folders_in(place);
+    TW_TRY(folders);
+    const auto is_listed = [&](const std::string& folder) { return manifest.contains(folder); };
+    if (has_written && std::ranges::all_of(*folders, is_listed)) return {};
+    for (const auto& [folder, name] : earlier->value_or(Manifest())) {
+      if (std::ranges::count(*folders, folder) > 0)
+        manifest.try_emplace(folder, name);
+      else if (!is_listed(folder))
+        fmt::print(stderr, "tidewright: warning: {} is gone, so the back-up no longer lists it\n",
+                   place.path_of(folder));
+    }
+    for (const std::string& folder : *folders) manifest.try_emplace(folder);
+    if (*earlier == manifest) return {};
+    TW_TRY(write_manifest(place, manifest));
   }
-  for (const std::string& folder : folders) manifest.try_emplace(folder);
-  return *earlier == manifest ? Result<>() : write_manifest(place, manifest);
 }
 
 }  // namespace
@@ -172,9 +180,7 @@ Result<> back_up(client::Client& client, const Place& place, const std::set<JobI
     Result<control::ClusterStatus> cluster = client.cluster_status();
     TW_TRY(cluster);
     if (!cluster->knows_jobs) return unavailable(cluster->trouble);
-    if (!cluster->lists_all_jobs) doubt = cluster->trouble;
-    for (const std::string& warning : cluster->warnings)
-      if (warning.starts_with(control::lost_jobs_warning)) doubt = warning;
+    doubt = control::doubt_about_jobs(*cluster);
     for (JobStatus& status : cluster->jobs) {
       if (status.digest)
         chosen.push_back(std::move(status));
@@ -205,7 +211,7 @@ Result<> back_up(client::Client& client, const Place& place, const std::set<JobI
           *job_named_by(folder),
           whole.error().message + "; back that job up again, or if no cluster has it, remove its folder");
   }
-  TW_TRY(renew_manifest(place, *folders, std::move(manifest)));
+  TW_TRY(renew_manifest(place, std::move(manifest)));
   TW_TRY(problems.verdict("not backed up whole; run this again, and it copies only what is lacking"));
   if (doubt.empty()) return {};
   return unavailable("the cluster may have done jobs that it did not list, so run this again: " + doubt);

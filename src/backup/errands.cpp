@@ -59,14 +59,14 @@ Result<> run(client::Client& client, const Errand& errand, bool is_on_node, cons
 
 }  // namespace
 
-exports::Scribe::ErrandRunner errand_runner(const std::filesystem::path& cluster_file) {
-  return [cluster_file](const exports::Part& part, const std::stop_token& stop,
-                        const exports::OnTurn& on_turn) -> Result<> {
+exports::Scribe::ErrandRunner errand_runner(const std::filesystem::path& cluster_file,
+                                            const platform::ClusterFile& cluster) {
+  return [cluster_file, cluster](const exports::Part& part, const std::stop_token& stop,
+                                 const exports::OnTurn& on_turn) -> Result<> {
     const std::optional<Errand> errand = wire::decode<Errand>(part.errand);
     if (!errand) return failure("it does not understand what it was asked");
-    const auto client = client::Client::open(cluster_file);
-    if (!client) return failure(client.error().message);
-    return run(**client, *errand, true, stop, on_turn);
+    client::Client client(client::Connection::open(cluster_file, cluster));
+    return run(client, *errand, true, stop, on_turn);
   };
 }
 

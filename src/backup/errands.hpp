@@ -18,7 +18,8 @@ struct Errand {
 };
 
 // For a node's Scribe.
-exports::Scribe::ErrandRunner errand_runner(const std::filesystem::path& cluster_file);
+exports::Scribe::ErrandRunner errand_runner(const std::filesystem::path& cluster_file,
+                                            const platform::ClusterFile& cluster);
 
 // Runs of consecutive shards, each small enough for one errand, and enough of them for so many workers.
 std::deque<exports::BandRange> ranges_of(const std::vector<std::uint32_t>& shards, std::uint64_t shard_bytes,

@@ -84,11 +84,10 @@ Result<> start_log(const std::string& file) {
 }
 
 // For `export --parallel`, `backup` and `restore`. It works as a client of its own cluster.
-std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const fs::path& cluster_file) {
+std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const fs::path& cluster_file,
+                                             const ClusterFile& cluster) {
   const auto open = [=](JobId id) -> Result<exports::Scribe::Readable> {
-    auto opened = client::Client::open(cluster_file);
-    TW_TRY(opened);
-    const std::shared_ptr<client::Client> client = std::move(*opened);
+    const auto client = std::make_shared<client::Client>(client::Connection::open(cluster_file, cluster));
     const auto results = client::Results::open(*client, id);
     TW_TRY(results);
     const auto source = [client, results](job::TrajectoryRange range, const job::TrackSink& sink) {
@@ -100,7 +99,7 @@ std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const f
     return exports::Scribe::Readable{results->job(), source, selected};
   };
   return std::make_shared<exports::Scribe>(network, open, exports::Scribe::usual_patience,
-                                           backup::errand_runner(cluster_file));
+                                           backup::errand_runner(cluster_file, cluster));
 }
 
 Result<> run_node(NodeOptions options) {
@@ -176,8 +175,9 @@ Result<> run_node(NodeOptions options) {
     options.settings.spared_disk_bytes = std::clamp<std::uint64_t>(
         fs::space(*data, ignored).capacity / 16, 16 * MiB, deploy::EtcdSupervisor::rejoining_bytes);
   }
-  return node::serve(*cluster, *data, options.settings,
-                     [&](platform::Network& network) { return make_scribe(network, options.cluster_file); });
+  return node::serve(*cluster, *data, options.settings, [&](platform::Network& network) {
+    return make_scribe(network, options.cluster_file, *cluster);
+  });
 }
 
 Result<> write_cluster_file(const std::string& path, const std::vector<std::string>& etcd_nodes) {

@@ -40,13 +40,30 @@ Result<Addresses> chosen(const Options& options, const membership::View& view) {
     return (member.zone.empty() ? member.host : member.zone) == options.zone &&
            member.service != Service::forgotten;
   };
-  if (options.zone && !add(is_in_zone))
-    return bad_input(
-        fmt::format("no node is in the zone '{}': `tidewright status` lists them", *options.zone));
+  const bool has_zone = options.zone && add(is_in_zone);
   if (options.absent)
     add([&](NodeId node, const Member& member) {
       return !view.alive(node) && member.service != Service::forgotten;
     });
+  if (!options.zone) return addresses;
+  // Only a node itself tells its zone, so one that has not come since all were stopped may be in any.
+  Addresses unplaced;
+  for (const Member& member : view.members) {
+    if (member.host.empty() && member.service != Service::forgotten &&
+        !(options.undo && member.service == Service::serving) &&
+        std::ranges::count(addresses, member.address) == 0)
+      unplaced.push_back(member.address);
+  }
+  if (!unplaced.empty()) {
+    return unavailable(
+        fmt::format("nothing is changed, since the zone of {} is not known until it is back: start it, "
+                    "`forget` it if it is "
+                    "gone for good, or name the nodes instead of their zone",
+                    fmt::join(unplaced, " and of ")));
+  }
+  if (!has_zone)
+    return bad_input(
+        fmt::format("no node is in the zone '{}': `tidewright status` lists them", *options.zone));
   return addresses;
 }
 
@@ -165,11 +182,9 @@ Result<> set_service(Options options, Service service) {
     return bad_input("name the nodes, by the addresses or numbers that `tidewright status` shows");
   const auto client = open_client(options.cluster_file);
   TW_TRY(client);
-  const auto cluster = (*client)->cluster_status();
+  const auto cluster = (*client)->confirmed_nodes();
   TW_TRY(cluster);
   const bool is_forgetting = service == Service::forgotten;
-  if (is_forgetting && !cluster->knows_jobs && cluster->view.coordinator == no_node)
-    return unavailable(cluster->trouble);
   store::DiskAddresses disks = is_forgetting ? take_awaited(options, *cluster) : store::DiskAddresses();
   const Result<Addresses> addresses = chosen(options, cluster->view);
   TW_TRY(addresses);

@@ -235,6 +235,7 @@ std::string as_json(const ClusterStatus& cluster) {
             {"healthy", health.is_healthy},
             {"trouble", cluster.trouble},
             {"warnings", health.warnings},
+            {"jobs_doubt", control::doubt_about_jobs(cluster)},
             {"evenness", evenness(cluster)},
             {"nodes", Json::array()},
             {"jobs", Json::array()}};

@@ -23,6 +23,7 @@ namespace ask = control::ask;
 
 constexpr auto recount_time_max = std::chrono::seconds(5);
 constexpr auto withdrawal_time_max = std::chrono::seconds(5);
+constexpr auto confirmation_time_max = std::chrono::seconds(10);  // enough to choose a coordinator
 constexpr auto unconfirmed_time_max =
     std::chrono::seconds(10);  // of rereading that may have to be done again
 
@@ -258,6 +259,8 @@ Result<control::ClusterStatus> Client::cluster_status() {
   while (cluster && cluster->more_from) {
     Result<control::ClusterStatus> page = cluster_as_told(*cluster->more_from);
     TW_TRY(page);
+    page->lists_all_jobs &= cluster->lists_all_jobs;
+    if (page->trouble.empty()) page->trouble = cluster->trouble;
     page->jobs.insert(page->jobs.begin(), cluster->jobs.begin(), cluster->jobs.end());
     std::ranges::stable_sort(page->jobs, {}, &JobStatus::submitted_at);
     cluster = std::move(page);
@@ -294,12 +297,26 @@ void Client::recount(std::span<JobStatus> jobs, std::vector<std::string> address
   }
 }
 
+Result<control::ClusterStatus> Client::confirmed_nodes() {
+  const platform::Instant until = connection_->clock().now() + confirmation_time_max;
+  for (;;) {
+    auto outcome = enquirer_->ask(ask::Cluster{~JobId{0}});
+    if (!outcome || outcome->confirmed) return answer_in<control::ClusterStatus>(std::move(outcome));
+    if (connection_->clock().now() > until)
+      return unavailable(outcome->from_coordinator ? control::no_quorum : why_orphaned(*enquirer_));
+  }
+}
+
 Result<control::ClusterStatus> Client::cluster_as_told(JobId first_job) {
   auto outcome = enquirer_->ask(ask::Cluster{first_job});
+  const bool confirmed = outcome && outcome->confirmed;
   const bool orphaned = outcome && !outcome->from_coordinator;
   auto cluster = answer_in<control::ClusterStatus>(std::move(outcome));
   if (!cluster) return cluster;
   cluster->nodes.resize(cluster->view.members.size());
+  cluster->lists_all_jobs &= confirmed;
+  if (!confirmed && cluster->trouble.empty())
+    cluster->trouble = "etcd has not lately confirmed the coordinator, which may have been replaced";
   if (orphaned) {
     cluster->trouble = why_orphaned(*enquirer_);
     cluster->view.coordinator = no_node;

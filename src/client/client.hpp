@@ -31,6 +31,9 @@ class Client {
   Result<> upload(control::ask::UploadSeeds piece);
   Result<control::DiskRoom> room(std::uint32_t copies);
   Result<membership::View> view();
+  // The status without its jobs, and only from a coordinator that etcd confirms: for choosing nodes to act
+  // on.
+  Result<control::ClusterStatus> confirmed_nodes();
   // The answers of those nodes that reply within a moment.
   std::vector<control::Answer> ask_each(const std::vector<std::string>& addresses,
                                         const control::Question& question);

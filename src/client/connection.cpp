@@ -75,7 +75,12 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path
   platform::start_openssl_lightly();
   auto cluster = platform::ClusterFile::load(cluster_file);
   TW_TRY(cluster);
-  return std::make_unique<RealConnection>(cluster_file, std::move(*cluster));
+  return open(cluster_file, std::move(*cluster));
+}
+
+std::unique_ptr<Connection> Connection::open(const std::filesystem::path& cluster_file,
+                                             platform::ClusterFile contents) {
+  return std::make_unique<RealConnection>(cluster_file, std::move(contents));
 }
 
 }  // namespace tidewright::client

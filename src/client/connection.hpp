@@ -15,6 +15,9 @@ class Connection {
  public:
   // Reads the cluster file, and contacts nobody yet.
   static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file);
+  // With the contents that the file had earlier: its path may have gone to another cluster since.
+  static std::unique_ptr<Connection> open(const std::filesystem::path& cluster_file,
+                                          platform::ClusterFile contents);
   virtual ~Connection() = default;
 
   virtual platform::Clock& clock() = 0;

@@ -94,4 +94,11 @@ Health Health::of(const ClusterStatus& cluster) {
   return health;
 }
 
+std::string doubt_about_jobs(const ClusterStatus& cluster) {
+  if (!cluster.lists_all_jobs) return cluster.trouble.empty() ? "its list is not confirmed" : cluster.trouble;
+  for (const std::string& warning : cluster.warnings)
+    if (warning.starts_with(lost_jobs_warning)) return warning;
+  return "";
+}
+
 }  // namespace tidewright::control

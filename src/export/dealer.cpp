@@ -117,9 +117,14 @@ class Dealer final : private platform::Network::Receiver {
       last_complaint_ =
           fmt::format("no node can {}; from {}: {}", work_.task, writer->address, error->message);
       if (wanted && error->kind == Error::Kind::bad_input && work_.is_of_errands) final_error_ = *error;
+      // If no node has finished anything during so long a failure, the others are not each given as long.
+      const bool is_stalled = writer->heard - std::max(writer->dealt, finished_at_) >= silence_max;
+      if (wanted && is_stalled && work_.is_of_errands && !final_error_)
+        final_error_ = unavailable(last_complaint_).value();
       if (wanted) undealt_.push_back(part);
     } else if (wanted) {
       tally_ += std::get<Tally>(outcome->result);
+      finished_at_ = writer->heard;
       const Duration took = writer->heard - writer->dealt;
       quickest_ = quickest_ == 0s ? took : std::min(quickest_, took);
       slowest_ = std::max(slowest_.value_or(took), took);
@@ -131,7 +136,8 @@ class Dealer final : private platform::Network::Receiver {
   Deal work_;
   std::vector<Writer> writers_;
   std::deque<BandRange> undealt_;
-  std::map<BandRange, Instant> last_dealt_;  // the parts that are out
+  std::map<BandRange, Instant> last_dealt_;     // the parts that are out
+  Instant finished_at_ = scribes_.clock.now();  // the latest part
   Duration quickest_ = 0s;
   std::optional<Duration> slowest_;
   Tally tally_;

@@ -170,6 +170,12 @@ void Scribe::on_broken(platform::Peer peer) {
 
 // Fails if the part would wait for other exports' writes that may never end.
 Result<bool> Scribe::may_begin(const Part& part) const {
+  // The client can run an errand itself, if only the nodes have lost its place.
+  if (!part.errand.empty() && std::ranges::any_of(in_hand_, [&](const Task& task) {
+        return task.store == part.store && task.progress->is_at_disk &&
+               task.progress->idle() >= patiences_until_hung * patience_;
+      }))
+    return unavailable(fmt::format("{} does not answer", folder_of(part.store).string()));
   if (std::ranges::any_of(in_hand_, [&](const Task& task) {
         return task.store == part.store || task.progress->idle() < patience_;
       }))

@@ -7,7 +7,8 @@
 namespace tidewright::control {
 namespace {
 
-constexpr std::size_t waiting_max = 4096;  // beyond that a request is dropped, and its client asks again
+constexpr std::size_t waiting_max = 4096;   // beyond that a request is dropped, and its client asks again
+constexpr std::size_t unchecked_max = 256;  // likewise; these may hold a definition
 constexpr Duration linger_max = 200ms;
 constexpr Duration outcomes_sought_for = 4s;
 constexpr Duration wait_max = 5s;
@@ -45,13 +46,25 @@ Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, Roster& ro
       departures_(roster, nodes, deeds, seeds, sites, supervisors) {}
 
 void Desk::on_request(platform::Peer from, Request request) {
-  const Ticket ticket{from, request.number, platform_.clock.now(), nodes_.census().now};
-  Question& question = request.question;
+  serve({from, request.number, platform_.clock.now(), nodes_.census().now}, std::move(request.question));
+}
+
+// A successor may have deleted the job that this book would name, so etcd must first say that there is none.
+void Desk::await_check(const Ticket& ticket, Question question) {
+  if (outlook_.registry_lost) return reply(ticket, not_now(outlook_.trouble), false);
+  if (platform_.clock.now() - ticket.came_at > wait_max || unchecked_.size() >= unchecked_max) return;
+  tenure_.check([this] { poll(); });
+  unchecked_.emplace_back(ticket, std::move(question));
+}
+
+void Desk::serve(const Ticket& ticket, Question question) {
   const auto* cancellation = std::get_if<ask::Cancel>(&question);
   const auto* deletion = std::get_if<ask::Delete>(&question);
   if (const auto* lost = std::get_if<ask::ForgetDisks>(&question)) disks_.forget(*lost);
   if (is_barred(question)) {
     if (!refuse(ticket, question)) reply(ticket, not_now("the cluster is still starting"), false);
+  } else if (tenure_.checked_at() < ticket.came_at && finds_earlier_job(question)) {
+    await_check(ticket, std::move(question));
   } else if (const auto* submission = std::get_if<ask::Submit>(&question)) {
     submission->is_withdrawn ? withdraw(ticket, submission->job) : submit(ticket, *submission);
   } else if (const auto* offer = std::get_if<ask::Offer>(&question)) {
@@ -272,6 +285,8 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
 }
 
 void Desk::poll() {
+  if (!outlook_.gathering) gathered_at_ = platform_.clock.now();
+  for (auto& [ticket, question] : std::exchange(unchecked_, {})) serve(ticket, std::move(question));
   std::erase_if(waiting_, [this](const auto& each) { return try_to_answer(each.first, each.second); });
 }
 

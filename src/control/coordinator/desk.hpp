@@ -42,6 +42,8 @@ class Desk {
   static constexpr Duration fresh_for = 1s;
   static Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why)}; }
 
+  void serve(const Ticket& ticket, Question question);
+  void await_check(const Ticket& ticket, Question question);
   // Of a question that needs the jobs, while disks are awaited or the cluster has not begun.
   bool is_barred(const Question& question) const;
   bool refuse(const Ticket& ticket, const Question& question);
@@ -57,6 +59,9 @@ class Desk {
   void submit(const Ticket& ticket, const ask::Submit& submission);
   void take_backed_up(const Ticket& ticket, const ask::Submit& submission);
   Answer find(const JobKey& key) const;
+  // Whether the book has a job that would stand in for a new one, by its key or as a copy. No write fences
+  // that.
+  bool finds_earlier_job(const Question& question) const;
   void withdraw(const Ticket& ticket, JobId id);
   void cancel(const Ticket& ticket, JobId id);
   void erase(const Ticket& ticket, const ask::Delete& question);
@@ -90,8 +95,11 @@ class Desk {
   const Supervisors& supervisors_;
   const Outlook& outlook_;
   const Duration began_at_;
+  platform::Instant gathered_at_ = platform_.clock.now();  // when the outlook last was not `gathering`
   Departures departures_;
   std::vector<std::pair<Ticket, Question>> waiting_;
+  std::vector<std::pair<Ticket, Question>>
+      unchecked_;  // served once the tenure has been checked since they came
   std::map<JobId, RollCall> roll_calls_;
   UploadTurns turns_;
 };

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration erasure_max = 3s;
 constexpr Duration lead_taken_within = 15s;  // by the larger side of a partition
+constexpr Duration gathering_awaited_for = 2min;
 constexpr Duration client_gone_after = 10min;
 
 Error too_few_notes(std::string_view what, Safety notes, std::string_view risk) {
@@ -42,8 +43,12 @@ void Desk::take_backed_up(const Ticket& ticket, const ask::Submit& submission) {
   const Result<const JobRecord*> copy = book_.find_copy(*submission.backed_up);
   if (!copy) return reply(ticket, copy.error());
   if (*copy != nullptr ? deeds_.is_returning((*copy)->status.id)
-                       : outlook_.gathering || deeds_.is_any_returning())
-    return reply(ticket, not_now("the nodes are still telling which jobs they hold"));
+                       : outlook_.gathering || deeds_.is_any_returning()) {
+    // A node's check of its disk ends by itself, so the client waits for it, but not for ever.
+    const bool advancing = outlook_.gathering && outlook_.trouble.empty() &&
+                           ticket.came_at - gathered_at_ < gathering_awaited_for;
+    return reply(ticket, not_now("the nodes are still telling which jobs they hold"), true, advancing);
+  }
   if (*copy != nullptr)
     return wait(ticket, ask::Submit{.job = (*copy)->status.id, .backed_up = submission.backed_up});
   if (!outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
@@ -77,6 +82,16 @@ Answer Desk::find(const JobKey& key) const {
   if ((outlook_.gathering && supervisors_.empty()) || deeds_.is_any_returning())
     return not_now("the nodes are still telling which jobs they hold");
   return Accepted{};
+}
+
+bool Desk::finds_earlier_job(const Question& question) const {
+  const auto is_hit = [](const Result<const JobRecord*>& found) { return !found || *found != nullptr; };
+  if (const auto* sought = std::get_if<ask::Find>(&question))
+    return is_hit(book_.find_by_key(sought->key.text));
+  const auto* submission = std::get_if<ask::Submit>(&question);
+  if (submission == nullptr || book_.find(submission->job) != nullptr) return false;
+  if (submission->backed_up) return is_hit(book_.find_copy(*submission->backed_up));
+  return submission->key && is_hit(book_.find_by_key(submission->key->text));
 }
 
 // Also of a job that it does not know: the request may be on its way, or a successor may have had it.

@@ -131,8 +131,7 @@ ClusterStatus Desk::cluster(JobId first_job) const {
     status.awaited = disks_.awaited();
     return status;
   }
-  status.lists_all_jobs = !outlook_.registry_lost && !deeds_.is_any_returning() &&
-                          tenure_.held_at() > platform_.clock.now() - fresh_for;
+  status.lists_all_jobs = !outlook_.registry_lost && !deeds_.is_any_returning();
   if (std::string damage = disks_.damage(); !damage.empty()) status.warnings.push_back(std::move(damage));
   if (std::string lost = name_lost_jobs(); !lost.empty()) status.warnings.push_back(std::move(lost));
   if (tenure_.held_at() <= platform_.clock.now() - fresh_for) status.deleted = book_.deleted(first_job);

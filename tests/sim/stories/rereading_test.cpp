@@ -1,5 +1,6 @@
 // Damage that nobody has noticed: `verify` and `drain` must go by what the drives hold, and not by claims.
 #include "client/results.hpp"
+#include "sim/cluster/begun.hpp"
 #include "sim/stories/operator.hpp"
 #include "store/seeds.hpp"
 
@@ -34,6 +35,37 @@ bool settle(Operator& it) {
 
 bool verifies(Operator& it) {
   return client::Results::open(it.client, it.id).value().verify().value().sound();
+}
+
+TEST(Rereading, ARestoreWaitsForANodeThatChecksItsDisk) {
+  World world(1);
+  begin_in(world.registry);
+  Cluster cluster(world, {});
+  for (std::size_t node = 0; node < 4; ++node) {
+    const std::string host = fmt::format("h{}", node);
+    cluster.add({.address = host + ":1", .host = host, .field_memory_bytes = MiB});
+    cluster.start(node);
+  }
+  User user(world, cluster, "user", [&](client::Client& client) {
+    sleep(client, 5s);
+    const JobId id = client.submit(plain_scenario({"a"}).errands[0].job.submission).value();
+    ASSERT_TRUE(client.wait(id, [](const auto&) { return true; }));
+    client::Client::Snapshot other = client.snapshot(id).value();
+    other.status.id += 1;
+    sleep(client, 10s);
+    const std::size_t node = (client.view().value().coordinator + 1) % 4;
+    cluster.machine(node).kill();
+    world.conditions.disk.bytes_per_second = 1000;
+    cluster.start(node);
+    sleep(client, 5s);
+    const Duration began = world.now();
+    const Result<JobId> restored = client.submit_backed_up(id + 2, other.job, other.status);
+    ASSERT_TRUE(restored) << restored.error().message;
+    EXPECT_GT(world.now() - began, 15s);
+  });
+  user.start();
+  EXPECT_TRUE(world.run_until([&] { return user.finished(); }, 20min));
+  world.end();
 }
 
 TEST(Rereading, VerifyFailsUntilRottenSeedsAndDeedsAreMadeAgain) {

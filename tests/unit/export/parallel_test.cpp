@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "base/wire.hpp"
+#include "export/dealer.hpp"
 #include "export/scribe.hpp"
 #include "fixture.hpp"
 
@@ -129,6 +130,44 @@ TEST_F(BesideHungExports, ThatTakeEveryThreadAnotherFailsAndSaysWhy) {
   ASSERT_FALSE(digest);
   EXPECT_NE(digest.error().message.find("4 earlier exports hang"), std::string::npos)
       << digest.error().message;
+}
+
+TEST_F(Parallel, ErrandsFailIfTheirPlaceHangsForEveryNode) {
+  std::promise<void> release;
+  const Scribe scribe(
+      wires.ends[1], broken, 10ms,
+      [released = release.get_future().share()](const Part&, const std::stop_token&, const OnTurn& on_turn) {
+        on_turn(true);
+        released.wait_for(20s);
+        return Result<>();
+      });
+  const Scribes scribes{7, {"1"}, wires, wires.ends[0], [&](auto time) { wires.run_for(time); }};
+  const Result<Tally> dealt = deal(scribes, {.is_of_errands = true,
+                                             .message = {.store = "/shared/saved/folder/job"},
+                                             .parts = {{0, 1}},
+                                             .complete = [](Part& part) { part.errand = Bytes(1); }});
+  release.set_value();
+  ASSERT_FALSE(dealt);
+  EXPECT_TRUE(dealt.error().message.ends_with("/shared/saved does not answer")) << dealt.error().message;
+}
+
+TEST_F(Parallel, AnErrandThatFailsAfterAMinuteWithoutHeadwayEndsTheDeal) {
+  const platform::Instant began = wires.now();
+  struct Stalling final : platform::Network::Receiver {
+    explicit Stalling(Wires::End& its_end) : end(its_end) { end.listen(platform::Channel::exports, *this); }
+    void on_frame(Peer from, ByteView frame) override {
+      Outcome outcome{wire::decode<Part>(frame).value().ticket};
+      if (!asked_at) asked_at = end.wires.now();
+      if (end.wires.now() - *asked_at >= 60s) outcome.result = Error{Error::Kind::unavailable, "it hangs"};
+      end.send(from, platform::Channel::exports, wire::encode(outcome));
+    }
+    void on_broken(Peer) override {}
+    Wires::End& end;
+    std::optional<platform::Instant> asked_at;
+  } first(wires.ends[1]), second(wires.ends[2]), third(wires.ends[3]);
+  const Scribes scribes{7, {"1", "2", "3"}, wires, wires.ends[0], [&](auto) { wires.run_for(500ms); }};
+  EXPECT_FALSE(deal(scribes, {.is_of_errands = true, .parts = {{0, 1}}, .complete = [](Part&) {}}));
+  EXPECT_LT(wires.now() - began, 65s);
 }
 
 TEST_F(Parallel, WhatAScribeThrowsEndsNoNode) {
