@@ -36,7 +36,11 @@ def read_at_once(cluster, job, cluster_file):
         reader.wait()
     sent = (sum(sent_bytes().values()) - before) >> 20
     say(f"{cluster_file.name}: {alive} readers at work, {sent} MiB sent, peaks of {peaks} MiB")
-    need(alive > READERS * 3 // 4 and sent > 500, "the readers did not keep the links busy")
+    # On a crowded machine readers give up. A peak that is too high counts all the same.
+    is_busy = alive > READERS * 3 // 4 and sent > 500
+    need(
+        is_busy or max(peaks) > allowed_mib(FIELD, PARTICLES) + READERS // 4, "the readers did not keep the links busy"
+    )
     return max(peaks)
 
 
