@@ -113,6 +113,7 @@ Worst class first. Each entry names its test in full.
 | [old-back-up-notes](bug-old-back-up-notes-notes-of-0-13-0-cross-to-the-original.md) | notes from a back-up that 0.13.0 opened count in the original | lost data | `system/test_old_notes.py` | fixed in part |
 | [trace-04](bug-trace-04-verify-reads-a-files-last-block-from-memory.md) | `verify` and the reading back of new chunks take a file's last block from memory | lost data | `bugs/trace-04-verify-reads-a-files-last-block-from-memory.py` | open |
 | [unchecked-back-up](bug-unchecked-back-up-a-repeat-passes-rotten-files.md) | a repeated `backup` exited 0 over rotten files | lost data | `system/test_backups_hold.py` | fixed |
+| [freight-04](bug-freight-04-an-input-in-netcdfs-spelling-is-replaced.md) | an input that is named as netCDF spells it is replaced | lost data | `bugs/freight-04-an-input-in-netcdfs-spelling-is-replaced.py` | open |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -595,10 +596,10 @@ Worst class first. Each entry names its test in full.
 | [field-41](bug-field-41-a-molar-mass-in-kilograms.md) | a molar mass in kg/mol was taken for g/mol | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [field-42](bug-field-42-a-row-of-totals-is-a-release.md) | a row of totals is a release, or a station | wrong answer | `bugs/field-42-a-row-of-totals-is-a-release.py` | open |
 | [field-44](bug-field-44-the-advice-for-carbon-doubled-ethanol.md) | the advice for a flux of carbon doubled ethanol | wrong answer | `system/test_flux_meanings.py` | fixed |
-| [gauge-01](bug-gauge-01-a-sum-or-a-mean-over-time-keeps-its-units.md) | a sum or a mean over time is read by its old units | wrong answer | `bugs/gauge-01-a-sum-or-a-mean-over-time-keeps-its-units.py` | open |
-| [gauge-02](bug-gauge-02-soil-organic-carbon-passes-for-soot.md) | soil organic carbon passes for soot | wrong answer | `bugs/gauge-02-soil-organic-carbon-passes-for-soot.py` | open |
-| [gauge-03](bug-gauge-03-listed-days-land-on-other-days.md) | files that are listed with `start` land on other days | wrong answer | `bugs/gauge-03-listed-days-land-on-other-days.py` | open |
-| [gauge-06](bug-gauge-06-a-taller-wind-forgets-what-left-by-the-top.md) | a taller wind forgets what left the earlier one by its top | wrong answer | `bugs/gauge-06-a-taller-wind-forgets-what-left-by-the-top.py` | open |
+| [gauge-01](bug-gauge-01-a-sum-or-a-mean-over-time-keeps-its-units.md) | a sum or a mean over time is read by its old units | wrong answer | `system/test_flux_wording.py` | fixed |
+| [gauge-02](bug-gauge-02-soil-organic-carbon-passes-for-soot.md) | soil organic carbon passes for soot | wrong answer | `system/test_flux_wording.py` | fixed |
+| [gauge-03](bug-gauge-03-listed-days-land-on-other-days.md) | files that are listed with `start` land on other days | wrong answer | `system/test_flux_wording.py` | fixed |
+| [gauge-06](bug-gauge-06-a-taller-wind-forgets-what-left-by-the-top.md) | a taller wind forgets what left the earlier one by its top | wrong answer | `system/test_unknown_air.py` | fixed |
 | [hidden-array](bug-hidden-array-behind-a-private-part.md) | an index beyond a hidden array of structs is not caught | wrong answer | `system/test_simple_steps.py` | open |
 | [hunch-02](bug-hunch-02-unreadable-notes-revive-a-job.md) | `restore` revived a deleted job if its note could not be read | wrong answer | `system/test_backups_hold.py` | fixed |
 | [key-over-fluxes](bug-key-over-fluxes-a-key-overruled-a-flux-map.md) | a key overruled what a flux map declared | wrong answer | `system/test_flux_meanings.py` | fixed |
@@ -626,14 +627,16 @@ Worst class first. Each entry names its test in full.
 | [own-decay](bug-own-decay-a-footprint-ignored-a-decay-in-own-code.md) | a footprint ignored a decay in the physics' own code | wrong answer | `system/test_unknown_air.py` | fixed |
 | [revived-by-forget](bug-revived-by-forget-a-deleted-job-returns.md) | a deleted job returns once every disk that knew is forgotten | wrong answer | `system/test_old_notes.py` | open |
 | [roll-02](bug-roll-02-a-long-read-asks-the-former-holders-of-numbers.md) | a long read asks the machines that used to have the numbers | wrong answer | `unit/client/reader_test.cpp` | fixed |
-| [steward-08](bug-steward-08-drain-of-a-zone-leaves-out-late-nodes.md) | `drain --zone` leaves out the nodes that are not back since a stop of all | wrong answer | `bugs/steward-08-drain-of-a-zone-leaves-out-late-nodes.py` | open |
-| [steward-11](bug-steward-11-a-woken-coordinator-hides-a-job-from-backup.md) | a coordinator that wakes cut off hides a done job from `backup` | wrong answer | `bugs/steward-11-a-woken-coordinator-hides-a-job-from-backup.py` | open |
-| [steward-15](bug-steward-15-restore-finds-a-deleted-job-already-there.md) | behind a partition, `restore` finds a deleted job "already there" | wrong answer | `bugs/steward-15-restore-finds-a-deleted-job-already-there.py` | open |
-| [steward-16](bug-steward-16-a-key-gives-a-deleted-jobs-id.md) | `submit --key` beside a woken coordinator prints the id of a deleted job | wrong answer | `bugs/steward-16-a-key-gives-a-deleted-jobs-id.py` | open |
-| [trace-01](bug-trace-01-python-lists-a-stale-nodes-jobs-as-all.md) | `cluster.jobs()` gives a stale node's list as all the jobs | wrong answer | `bugs/trace-01-python-lists-a-stale-nodes-jobs-as-all.py` | open |
+| [steward-08](bug-steward-08-drain-of-a-zone-leaves-out-late-nodes.md) | `drain --zone` leaves out the nodes that are not back since a stop of all | wrong answer | `system/test_partial_knowledge.py` | fixed |
+| [steward-11](bug-steward-11-a-woken-coordinator-hides-a-job-from-backup.md) | a coordinator that wakes cut off hides a done job from `backup` | wrong answer | `sim/stories/replaced_test.cpp` | fixed |
+| [steward-15](bug-steward-15-restore-finds-a-deleted-job-already-there.md) | behind a partition, `restore` finds a deleted job "already there" | wrong answer | `sim/stories/replaced_test.cpp` | fixed |
+| [steward-16](bug-steward-16-a-key-gives-a-deleted-jobs-id.md) | `submit --key` beside a woken coordinator prints the id of a deleted job | wrong answer | `sim/stories/replaced_test.cpp` | fixed |
+| [trace-01](bug-trace-01-python-lists-a-stale-nodes-jobs-as-all.md) | `cluster.jobs()` gives a stale node's list as all the jobs | wrong answer | `system/test_partial_knowledge.py` | fixed |
 | [vault-01](bug-vault-01-a-done-jobs-id-reads-in-part-during-a-restore.md) | a done job's id reads in part during a restore | wrong answer | `system/test_partly_restored.py` | fixed |
 | [watch-01](bug-watch-01-a-restored-jobs-latest-id-is-denied.md) | a restored job's latest id was denied (also vault-02) | wrong answer | `system/test_backups_hold.py` | fixed |
 | [watch-02](bug-watch-02-without-a-coordinator-a-cancelled-job-is-short-in-silence.md) | without a coordinator, a cancelled job reads short, in silence | wrong answer | `sim/stories/stopped_jobs_test.cpp` | fixed |
+| [freight-01](bug-freight-01-a-woken-export-writes-over-a-later-store.md) | a woken export writes its chunks over a later store | wrong answer | `bugs/freight-01-a-woken-export-writes-over-a-later-store.py` | open |
+| [key-over-files](bug-key-over-files-a-key-overruled-the-files.md) | `positive` and `periods` overruled the files | wrong answer | `system/test_dispersion_inputs.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -673,6 +676,7 @@ Worst class first. Each entry names its test in full.
 | [books-03](bug-books-03-a-folder-under-an-open-one-is-taken.md) | a folder is taken though another user can change one above it | security | `system/test_folders.py` | fixed |
 | [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | fixed |
 | [link-15](bug-link-15-a-secret-under-inputs.md) | a secret under `inputs` was stored | security | `system/test_secrets_in_any_key.py` | fixed |
+| [freight-03](bug-freight-03-some-passwords-and-tokens-are-still-stored.md) | some passwords and tokens are still stored | security | `bugs/freight-03-some-passwords-and-tokens-are-still-stored.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -803,7 +807,7 @@ Worst class first. Each entry names its test in full.
 | [hunch-07](bug-hunch-07-an-edit-among-very-many-files-pauses-for-good.md) | an edit among over 32,768 files pauses a job for good | hang or crash | `system/test_wind_copies.py` | fixed |
 | [lost-etcd](bug-lost-etcd-and-a-disk-stop-all-jobs.md) | after etcd and a listed disk are lost, all jobs wait for a person | hang or crash | `bugs/lost-etcd-and-a-disk-stop-all-jobs.py` | open |
 | [noted-14](bug-noted-14-a-whole-cancelled-job-holds-up-drain.md) | a cancelled job that lacks nothing holds up `drain` for ever | hang or crash | `unit/control/marks_test.cpp` | fixed |
-| [steward-10](bug-steward-10-a-place-that-hangs-for-the-nodes.md) | `backup` and `restore` wait for ever if the place hangs only for the nodes | hang or crash | `bugs/steward-10-a-place-that-hangs-for-the-nodes.py` | open |
+| [steward-10](bug-steward-10-a-place-that-hangs-for-the-nodes.md) | `backup` and `restore` wait for ever if the place hangs only for the nodes | hang or crash | `unit/export/parallel_test.cpp` | fixed |
 | [vault-03](bug-vault-03-restore-cannot-give-back-a-lost-job.md) | `restore` could not give back a job that the cluster had lost | hang or crash | `system/test_backups_hold.py` | fixed |
 | [vault-06](bug-vault-06-a-forgotten-node-wakes-as-its-number-passes.md) | a forgotten node that woke as its number passed stopped the cluster | hang or crash | `unit/control/histories_test.cpp` | fixed |
 | [watch-03](bug-watch-03-a-damaged-disk-list-is-never-mended.md) | a damaged disk list was never mended (also noted-13) | hang or crash | `unit/control/histories_test.cpp` | fixed |
@@ -1060,9 +1064,9 @@ Worst class first. Each entry names its test in full.
 | [field-25b](bug-field-25b-zarr-2-behind-a-cache-that-forbids.md) | a Zarr 2 store behind a cache that forbids is refused | other promise | `bugs/field-25b-zarr-2-behind-a-cache-that-forbids.py` | open |
 | [field-35](bug-field-35-the-advice-for-plain-columns-is-refused.md) | the advice for soundings without kernels is refused | other promise | `bugs/field-35-the-advice-for-plain-columns-is-refused.py` | open |
 | [field-43](bug-field-43-gfss-first-file-has-no-rain.md) | a GFS forecast is refused since its first file has no rain | other promise | `bugs/field-43-gfss-first-file-has-no-rain.py` | open |
-| [gauge-04](bug-gauge-04-negative-emissions-are-taken-for-a-sign.md) | "negative emissions" in a comment are taken for the flux's sign | other promise | `bugs/gauge-04-negative-emissions-are-taken-for-a-sign.py` | open |
-| [gauge-05](bug-gauge-05-leaving-by-a-side-spoils-a-product.md) | a particle that leaves by a side makes a product NaN | other promise | `bugs/gauge-05-leaving-by-a-side-spoils-a-product.py` | open |
-| [gauge-07](bug-gauge-07-low-stations-are-slow-under-300-hpa.md) | low stations are slow to check if the levels end at 300 hPa | other promise | `bugs/gauge-07-low-stations-are-slow-under-300-hpa.py` | open |
+| [gauge-04](bug-gauge-04-negative-emissions-are-taken-for-a-sign.md) | "negative emissions" in a comment are taken for the flux's sign | other promise | `system/test_flux_wording.py` | fixed |
+| [gauge-05](bug-gauge-05-leaving-by-a-side-spoils-a-product.md) | a particle that leaves by a side makes a product NaN | other promise | `system/test_unknown_air.py` | fixed |
+| [gauge-07](bug-gauge-07-low-stations-are-slow-under-300-hpa.md) | low stations are slow to check if the levels end at 300 hPa | other promise | `system/test_unknown_air.py` | fixed |
 | [hunch-03](bug-hunch-03-a-back-up-after-an-upgrade-has-no-seeds.md) | after an upgrade, `backup` left out seeds in silence | other promise | `system/test_backups_hold.py` | fixed |
 | [hunch-04](bug-hunch-04-plot-takes-names-for-formulas.md) | `plot` took names for formulas | other promise | `system/test_plot.py` | fixed |
 | [hunch-05](bug-hunch-05-a-failed-stat-drops-a-job.md) | a failed `stat` struck a job from a back-up's list | other promise | `system/test_backups_hold.py` | fixed |
@@ -1079,12 +1083,13 @@ Worst class first. Each entry names its test in full.
 | [roll-03](bug-roll-03-a-recount-goes-by-the-memory-at-submit.md) | a recount goes by the nodes' memory at `submit` | other promise | `bugs/roll-03-a-recount-goes-by-the-memory-at-submit.py` | open |
 | [slow-mending](bug-slow-mending-of-tiny-chunks.md) | very many tiny chunks are mended slowly | other promise | none | open |
 | [steward-09](bug-steward-09-a-restored-jobs-old-id-needs-etcd.md) | a restored job's old id cannot be read while etcd is down | other promise | `bugs/steward-09-a-restored-jobs-old-id-needs-etcd.py` | open |
-| [steward-12](bug-steward-12-overlapping-back-ups-drop-a-job-from-the-list.md) | overlapping back-ups drop a job from the list | other promise | `bugs/steward-12-overlapping-back-ups-drop-a-job-from-the-list.py` | open |
-| [steward-13](bug-steward-13-a-node-that-checks-its-disk-fails-a-restore.md) | one node that checks its disk makes `restore` fail | other promise | `bugs/steward-13-a-node-that-checks-its-disk-fails-a-restore.py` | open |
-| [steward-14](bug-steward-14-nodes-run-errands-for-the-cluster-whose-file-is-there-now.md) | nodes run errands for whichever cluster's file is now at their path | other promise | `bugs/steward-14-nodes-run-errands-for-the-cluster-whose-file-is-there-now.py` | open |
+| [steward-12](bug-steward-12-overlapping-back-ups-drop-a-job-from-the-list.md) | overlapping back-ups drop a job from the list | other promise | `system/test_partial_knowledge.py` | fixed |
+| [steward-13](bug-steward-13-a-node-that-checks-its-disk-fails-a-restore.md) | one node that checks its disk makes `restore` fail | other promise | `sim/stories/rereading_test.cpp` | fixed |
+| [steward-14](bug-steward-14-nodes-run-errands-for-the-cluster-whose-file-is-there-now.md) | nodes run errands for whichever cluster's file is now at their path | other promise | `system/test_partial_knowledge.py` | fixed |
 | [trace-02](bug-trace-02-an-export-of-lost-results-says-nothing.md) | a partial export of lost results says nothing, with `--where` or from Python | other promise | `system/test_departures.py` | fixed |
-| [trace-03](bug-trace-03-drain-of-a-zone-passes-over-a-node-that-is-not-back.md) | `drain --zone` passes over a node that is not back since a stop of all | other promise | `bugs/trace-03-drain-of-a-zone-passes-over-a-node-that-is-not-back.py` | open |
+| [trace-03](bug-trace-03-drain-of-a-zone-passes-over-a-node-that-is-not-back.md) | `drain --zone` passes over a node that is not back since a stop of all | other promise | `system/test_partial_knowledge.py` | fixed |
 | [vault-04](bug-vault-04-a-nodes-worse-copy-condemns-a-back-up.md) | a node's worse copy made a sound back-up pass for damaged | other promise | `system/test_backups_hold.py` | fixed |
 | [vault-05](bug-vault-05-backup-fails-whenever-jobs-cannot-run.md) | `backup` failed whenever no job could run | other promise | `system/test_backups_hold.py` | fixed |
 | [vault-08](bug-vault-08-a-drained-node-takes-a-restores-copies.md) | a drained node took a restore's copies | other promise | `unit/store/garbled_writes_test.cpp` | fixed |
 | [watch-04](bug-watch-04-an-unfinished-job-shows-as-wholly-stepped.md) | an unfinished job shows as wholly stepped | other promise | `unit/control/marks_test.cpp` | fixed |
+| [freight-02](bug-freight-02-one-killed-export-blocks-a-name-for-good.md) | without the right to abort uploads, one interrupted export blocks a name for good | other promise | `bugs/freight-02-one-killed-export-blocks-a-name-for-good.py` | open |
