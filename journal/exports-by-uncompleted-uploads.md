@@ -27,7 +27,10 @@ Only the higher ever acts, so late aborts cannot stop the export that is swappin
 The documents that open an earlier store are overwritten with a note, and not deleted, since a deletion cannot be fenced. Where there was no store, no such note is written: scripts wait for `.zmetadata` to appear.
 Names that the new store lacks must be deleted. Each first gets the note, which is unique to the export, so its `If-Match` can never become true again.
 
-A server that answers 501 to multipart uploads gets its chunks as plain objects in the draft, which the client then reads and writes with conditions.
+I first took the fence for enough, and completed chunks with no condition. But a user may remove the receipts ([freight-01](bugs/bug-freight-01-a-woken-export-writes-over-a-later-store.md)), so every write has both.
+A key that may not abort empties the upload's part instead ([freight-02](bugs/bug-freight-02-one-killed-export-blocks-a-name-for-good.md)).
+
+A server that answers 501 to multipart uploads, or denies them, gets its chunks as plain objects in the draft, which the client then reads and writes with conditions.
 
 ## What the documents say
 

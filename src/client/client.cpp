@@ -224,7 +224,9 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
 }
 
 Result<JobId> Client::submit_backed_up(JobId drawn, const job::Job& job, const JobStatus& done) {
-  const ask::Submit submission{.job = drawn, .definition = job, .backed_up = done};
+  ask::Submit submission{.job = drawn, .definition = job, .backed_up = done};
+  // Versions before 0.17.0 left secrets in a job's texts. The paths that nodes read stay as they were stored.
+  job::hide_parameters(submission.definition, [](const std::string& path) { return path; });
   return answer_in<JobStatus>(enquirer_->ask(submission)).map(&JobStatus::id);
 }
 

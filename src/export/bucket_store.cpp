@@ -15,7 +15,7 @@ using Listing = std::map<std::string, platform::Object>;  // by names relative t
 
 constexpr const char* claim = ".incomplete";
 constexpr int looks_max = 5;
-constexpr std::size_t requests_at_once = 32, notes_at_once = 256, plain_chunks_at_once = 4;
+constexpr std::size_t requests_at_once = 32, objects_of_a_batch = 256, plain_chunks_at_once = 4;
 
 Result<Listing> listing_of(const std::string& url) {
   auto objects = Buckets::get().objects_under(url + "/");
@@ -115,11 +115,13 @@ class Publication {
     TW_TRY(gather());
     TW_TRY(check_bucket_store(draft_.out(), overwrite));  // so that a refused export stops no other
     TW_TRY(draft_.take_turn());
-    const Result<Listing> earlier = replaceable_listing(draft_.out(), overwrite);
+    Result<Listing> earlier = replaceable_listing(draft_.out(), overwrite);
     TW_TRY(earlier);
-    TW_TRY(close(*earlier));
+    earlier_ = std::move(*earlier);
+    TW_TRY(take_claim());
+    TW_TRY(close());
     TW_TRY(write_chunks());
-    TW_TRY(remove_surplus(*earlier));
+    TW_TRY(remove_surplus());
     return open();
   }
 
@@ -164,20 +166,66 @@ class Publication {
     return {};
   }
 
-  Result<> close(const Listing& earlier) {
+  // What was written between the check of the earlier store and the claim may not be replaced.
+  Result<> take_claim() {
+    TW_TRY(write_notes({claim}));
+    has_claim_ = true;
+    const Result<Listing> now = listing_of(draft_.out());
+    TW_TRY(now);
+    const auto was_checked = [&](const auto& entry) {
+      const auto found = earlier_.find(entry.first);
+      return entry.first == claim || (found != earlier_.end() && found->second == entry.second);
+    };
+    if (std::ranges::all_of(*now, was_checked)) return {};
+    if (!earlier_.contains(claim)) TW_TRY(Buckets::get().remove_if(url_of(claim), note_.view()));
+    return draft_.overtaken();
+  }
+
+  // A user may remove the store, and with it the claim, and leave the draft.
+  Result<> check_turn_and_claim() const {
+    TW_TRY(draft_.check_turn());
+    if (!has_claim_) return {};
+    const Result<Bytes> held = Buckets::get().read(url_of(claim), 0, note_.view().size() + 1);
+    TW_TRY(held);
+    return std::ranges::equal(*held, note_.view()) ? Result<>() : draft_.overtaken();
+  }
+
+  // The condition for writing a name. It counts only if check_turn_and_claim() passes afterwards.
+  Result<platform::Version> version_of(const std::string& name) const {
+    if (earlier_.contains(name)) return Buckets::get().version_of(url_of(name));
+    return platform::Version::of_free_name(url_of(name));
+  }
+
+  Result<std::vector<platform::Version>> versions_of(const auto& objects) const {
+    std::vector<platform::Version> versions(objects.size());
+    TW_TRY(transfer_each(objects.size(), requests_at_once, [&](std::size_t i) {
+      return version_of(objects[i].name).map([&](platform::Version version) {
+        versions[i] = std::move(version);
+      });
+    }));
+    return versions;
+  }
+
+  Result<> close() {
     std::vector<std::string> openers, arrays;
-    for (const auto& [name, object] : earlier) {
+    for (const auto& [name, object] : earlier_) {
       if (name == ".zmetadata" || name == ".zgroup") openers.push_back(name);
       if (name.ends_with("/.zarray")) arrays.push_back(name);
     }
-    TW_TRY(write_notes({claim}));
     TW_TRY(write_notes(openers));
     return write_notes(arrays);
   }
 
   Result<> write_chunks() {
-    TW_TRY(transfer_each(staged_chunks_.size(), requests_at_once,
-                         [&](std::size_t i) { return complete(staged_chunks_[i], {}); }));
+    for (std::span<const StagedObject> left = staged_chunks_; !left.empty();) {
+      const auto batch = left.first(std::min(objects_of_a_batch, left.size()));
+      left = left.subspan(batch.size());
+      const auto versions = versions_of(batch);
+      TW_TRY(versions);
+      TW_TRY(check_turn_and_claim());
+      TW_TRY(transfer_each(batch.size(), requests_at_once,
+                           [&](std::size_t i) { return complete(batch[i], (*versions)[i]); }));
+    }
     return transfer_each(plain_chunks_.size(), plain_chunks_at_once, [&](std::size_t i) {
       return read_from_draft(plain_chunks_[i]).and_then([&](Bytes bytes) {
         return write({{plain_chunks_[i], SharedView(std::move(bytes))}});
@@ -185,9 +233,9 @@ class Publication {
     });
   }
 
-  Result<> remove_surplus(const Listing& earlier) {
+  Result<> remove_surplus() {
     std::vector<std::string> names;
-    for (const auto& [name, object] : earlier) {
+    for (const auto& [name, object] : earlier_) {
       if (is_chunk_name(name) ? !written_.contains(name) : name != claim && !documents_.contains(name))
         names.push_back(name);
     }
@@ -235,31 +283,27 @@ class Publication {
   }
 
   Result<> write_notes(const std::vector<std::string>& names) {
-    for (std::size_t first = 0; first < names.size(); first += notes_at_once) {
+    for (std::size_t first = 0; first < names.size(); first += objects_of_a_batch) {
       std::vector<NamedBytes> notes;
-      for (std::size_t i = first; i < std::min(first + notes_at_once, names.size()); ++i)
+      for (std::size_t i = first; i < std::min(first + objects_of_a_batch, names.size()); ++i)
         notes.push_back({names[i], note_});
       TW_TRY(write(notes));
     }
     return {};
   }
 
-  // Each write is conditional on a version that was read while this export still had the turn.
+  // Each write is conditional on a version that was read while this export still had the turn and the claim.
   Result<> write(const std::vector<NamedBytes>& objects) {
-    std::vector<platform::Version> versions(objects.size());
-    TW_TRY(transfer_each(objects.size(), requests_at_once, [&](std::size_t i) {
-      return Buckets::get().version_of(url_of(objects[i].name)).map([&](platform::Version version) {
-        versions[i] = std::move(version);
-      });
-    }));
+    const auto versions = versions_of(objects);
+    TW_TRY(versions);
     const auto staged = draft_.stage(objects);
     TW_TRY(staged);
-    TW_TRY(draft_.check_turn());
+    TW_TRY(check_turn_and_claim());
     return transfer_each(objects.size(), requests_at_once, [&](std::size_t i) -> Result<> {
       const StagedObject& object = (*staged)[i];
-      if (!object.upload.id.empty()) return complete(object, versions[i]);
+      if (!object.upload.id.empty()) return complete(object, (*versions)[i]);
       const Result<bool> is_written =
-          Buckets::get().put_if(object.upload.url, versions[i], objects[i].bytes.view());
+          Buckets::get().put_if(object.upload.url, (*versions)[i], objects[i].bytes.view());
       TW_TRY(is_written);
       return note_written(object, *is_written ? std::optional<std::int64_t>(0) : std::nullopt);
     });
@@ -282,6 +326,8 @@ class Publication {
   const BucketDraft& draft_;
   std::set<std::string>& completed_;
   const SharedView note_;  // no JSON, so no reader opens what it stands in for
+  Listing earlier_;        // what was checked, and may be replaced
+  bool has_claim_ = false;
   std::map<std::string, std::string> documents_;
   std::vector<StagedObject> staged_chunks_;
   std::vector<std::string> plain_chunks_;

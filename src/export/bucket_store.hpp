@@ -2,9 +2,9 @@
 //
 // The store is claimed by an object ".incomplete", and the documents that open an earlier store are
 // overwritten with a note. Then the chunks' uploads are completed, and the new documents follow. Every write
-// is an upload that a later export can abort. Only names that the new store lacks are deleted: each is first
-// overwritten with the note, which is unique to this export, and is then deleted on condition that it still
-// holds that.
+// is an upload that a later export can abort, and is conditional, for writers that know of no uploads. Only
+// names that the new store lacks are deleted: each is first overwritten with the note, which is unique to
+// this export, and is then deleted on condition that it still holds that.
 #pragma once
 
 #include "export/bucket_draft.hpp"

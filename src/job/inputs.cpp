@@ -1,7 +1,9 @@
 #include "job/inputs.hpp"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <cstring>
 #include <set>
 
@@ -11,6 +13,7 @@
 #include "platform/real/objects/buckets.hpp"
 #include "platform/real/objects/disk_calls.hpp"
 #include "platform/real/objects/objects.hpp"
+#include "platform/real/objects/patterns.hpp"
 #include "platform/url.hpp"
 
 namespace tidewright::job {
@@ -27,6 +30,10 @@ std::vector<platform::Object> all_inputs_of(const Job& job) {
     // Versions before 0.17.0 stored a URL with the job's folder before it.
     const std::size_t url = std::min(path.find("/s3://"), path.find("/gs://"));
     inputs.push_back({.path = url == path.npos ? path : path.substr(url + 1)});
+    if (path.starts_with("file://")) {
+      const std::string rest = platform::Url(path).rest;
+      inputs.push_back({.path = platform::percent_decoded(rest.substr(0, rest.find_first_of("?#")))});
+    }
   }
   const auto add = [&](const field::File& file) {
     inputs.push_back(file.object);
@@ -51,15 +58,42 @@ bool may_exist(const fs::path& path) {
   return fs::exists(path, error) || (error && !means_absent(error));
 }
 
+// Whether a path, or a pattern of paths, names `place` or something under it.
+bool may_lie_in(const std::string& pattern, const std::string& place) {
+  for (std::size_t end = 0; end != pattern.npos;) {
+    end = pattern.find('/', end + 1);
+    const std::string start = pattern.substr(0, end);
+    if (start == place || ::fnmatch(start.c_str(), place.c_str(), FNM_PATHNAME) == 0) return true;
+  }
+  return false;
+}
+
 // Whether a web URL may lead to that object, by either way of addressing a bucket.
 bool may_lead_to(const std::string& web_url, const std::string& object_url) {
-  if (!web_url.starts_with("http")) return false;
+  if (!boost::istarts_with(web_url, "http")) return false;
   const platform::Url web(web_url);
-  const std::string path = platform::percent_decoded(web.rest.substr(0, web.rest.find('?'))) + "/",
-                    place = object_url.substr(std::strlen("s3://")) + "/";
+  const std::string path = platform::percent_decoded(web.rest),
+                    place = object_url.substr(std::strlen("s3://"));
   const std::size_t slash = place.find('/');
-  return path.starts_with("/" + place) ||
-         (web.host.starts_with(place.substr(0, slash) + ".") && path.starts_with(place.substr(slash)));
+  return may_lie_in(path, "/" + place) ||
+         (web.host.starts_with(place.substr(0, slash) + ".") && may_lie_in(path, place.substr(slash)));
+}
+
+// Whether an input may be that object, or lie under it. A "#" or "?" may be part of a name, a wildcard, or
+// the start of options such as netCDF's "#mode=bytes", so each reading counts.
+bool may_name(const std::string& input, const std::string& object_url) {
+  const auto match = [&](const std::string& url) -> Result<std::vector<std::string>> {
+    for (const std::size_t end : {url.npos, url.find('#'), url.find('?'), url.find(';')}) {
+      const std::string name = url.substr(0, end);
+      if ((name + "/").starts_with(object_url + "/") || may_lead_to(name, object_url))
+        return std::vector{url};
+    }
+    return {};
+  };
+  if (!match(input)->empty()) return true;
+  if (input.find('{') == input.npos) return false;
+  const Result<platform::Globbed> found = platform::match_alternatives(input, match);
+  return found && !found->paths.empty();
 }
 
 // Nothing, if the file system does not answer, or fails. An input in a folder that this user may not enter is
@@ -138,7 +172,7 @@ bool names_all_inputs(const Job& job) {
 Result<std::optional<std::string>> input_at(const Job& job, const fs::path& path) {
   if (const std::string& url = path.native(); platform::is_in_bucket(url)) {
     for (const platform::Object& input : all_inputs_of(job))
-      if ((input.path + "/").starts_with(url + "/") || may_lead_to(input.path, url)) return input.path;
+      if (may_name(input.path, url)) return input.path;
     // An archive's names would not fit into the job.
     if (!dataset::may_be_passed_over(job.field.files, url)) return std::nullopt;
     return platform::Buckets::get().has(url).map(

@@ -43,10 +43,18 @@ bool names_an_expiry(const std::string& parameter) {
          name.find("expir") != name.npos;
 }
 
+bool has_long_run(const std::string& value) {
+  constexpr std::size_t run_min = 20;
+  std::vector<std::string> runs;
+  boost::split(runs, value, is_sign);
+  return std::ranges::any_of(runs, [](const std::string& run) {
+    return run.size() >= run_min && std::ranges::any_of(run, is_digit) && !std::ranges::all_of(run, is_digit);
+  });
+}
+
 // A long run of letters and digits is a token, under any name but those that tell which data is meant. In a
 // link that expires, a hash is its signature.
 bool looks_like_a_token(const std::string& name, const std::string& value, bool expires) {
-  constexpr std::size_t run_min = 20;
   const auto ends = [&](std::string_view word) { return boost::iends_with(name, word); };
   if (!expires &&
       std::ranges::any_of(Words{"md5", "hash", "digest", "sum", "sha", "sha1", "sha256", "sha512"}, ends))
@@ -59,11 +67,7 @@ bool looks_like_a_token(const std::string& name, const std::string& value, bool 
                 "member", "experiment", "product", "collection", "var",    "variable"},
           ends))
     return false;
-  std::vector<std::string> runs;
-  boost::split(runs, value, is_sign);
-  return std::ranges::any_of(runs, [](const std::string& run) {
-    return run.size() >= run_min && std::ranges::any_of(run, is_digit) && !std::ranges::all_of(run, is_digit);
-  });
+  return has_long_run(value);
 }
 
 // A login with a slash in it seems to be a host and a path.
@@ -74,6 +78,13 @@ bool has_login(const Url& url) {
   const std::size_t slash = url.rest.find('/', at);
   return url.scheme.starts_with("http") && url.host.find_first_of(".[") == url.host.npos &&
          url.host != "localhost" && slash != url.rest.npos && url.rest.find('.', at) < slash;
+}
+
+// As in "https://example.org, or write to me@example.org". A login with a space has a password too.
+bool is_prose(std::string_view url) {
+  url.remove_prefix(url.find("://") + 3);
+  const std::string_view login = url.substr(0, url.find('@'));
+  return login.find_first_of(ends_of_urls) < login.find('/') && login.find(':') == login.npos;
 }
 
 bool has_secret_parameter(const Url& url) {
@@ -103,6 +114,18 @@ std::size_t sign_before_parameters(std::string_view url) {
   return url.find('=', sign) == url.npos ? url.npos : sign;
 }
 
+// The same, but a token may have no name. After a wildcard come few letters, or the rest of a file's name.
+std::size_t sign_before_hidden(const std::string& url) {
+  constexpr std::size_t token_min = 6;
+  const std::size_t named = sign_before_parameters(url), sign = url.find('?');
+  if (named != url.npos || sign == url.npos) return named;
+  const std::string rest = url.substr(sign + 1);
+  const bool is_token =
+      rest.find_first_of("*?[{") == rest.npos &&
+      (rest.find_first_of("./") == rest.npos ? rest.size() >= token_min : has_long_run(rest));
+  return is_token ? sign : url.npos;
+}
+
 // Where the string ends that opens just before `start`, as TOML quotes it. `npos` if none does.
 std::size_t closing_quote(std::string_view text, std::size_t start) {
   std::string_view before = text.substr(0, start);
@@ -119,6 +142,22 @@ std::size_t closing_quote(std::string_view text, std::size_t start) {
     }
   }
   return text.npos;
+}
+
+// The closing quote of the last of the literals that a program joins to the one which `quote` closes.
+std::size_t end_of_joined_literals(std::string_view text, std::size_t quote) {
+  while (quote != text.npos) {
+    std::size_t opening = text.find_first_not_of(" \t\r\n\\+", quote + 1);
+    opening = text.find_first_not_of("fr", opening);
+    if (opening == text.npos || opening == quote + 1 || (text[opening] != '"' && text[opening] != '\''))
+      break;
+    const std::size_t closing = closing_quote(text, opening + 1);
+    if (closing == text.npos) break;
+    const std::size_t after = text.find_first_not_of(" \t", closing + 1);
+    if (after != text.npos && text[after] == '=') break;  // TOML's next key
+    quote = closing;
+  }
+  return quote;
 }
 
 }  // namespace
@@ -150,7 +189,8 @@ Result<> check_for_secrets(std::string_view text) {
     while (next != text.npos && text[next - 1] != ',' && text[next - 1] != '{' &&
            !Url(text.substr(next, text.find('/', text.find("://", next) + 3) - next)).has_login)
       next = start_of_url(text.find("://", next) + 3);
-    if (const Url url(text.substr(at, next - at)); has_login(url) || has_secret_parameter(url))
+    const std::string_view one = text.substr(at, next - at);
+    if (const Url url(one); (has_login(url) && !is_prose(one)) || has_secret_parameter(url))
       return bad_input(
           "field.files: a URL holds a password, a token or a signature, which would be stored with the job; "
           "put the "
@@ -171,7 +211,7 @@ std::string without_secrets(std::string text) {
     std::size_t first = at;
     while (first > 0 && (!is_sign(text[first - 1]) || text[first - 1] == '+')) --first;
     if (first == at) continue;
-    if (quote == text.npos || quote < at) quote = closing_quote(text, first);
+    if (quote == text.npos || quote < at) quote = end_of_joined_literals(text, closing_quote(text, first));
     const bool is_quoted = quote != text.npos;
     const std::size_t start = at + 3,
                       end =
@@ -182,10 +222,12 @@ std::string without_secrets(std::string text) {
     // In a bucket, "?" and "=" may be a wildcard and part of a name.
     const std::size_t query = has_secret_parameter(parts) ? url.find_first_of("?#;")
                               : is_in_bucket(whole)       ? url.npos
-                                                          : sign_before_parameters(url);
+                                                          : sign_before_hidden(url);
     if (query != url.npos)
       url.replace(query + 1, url.find_last_not_of(is_quoted ? "" : ":;,']") - query, "...");
-    if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos)
+    // The first "@" may be that of a mail address, and the password may go on past the seeming host.
+    const bool may_go_on = parts.has_login && parts.rest.find('@') != url.npos;
+    if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos && !may_go_on)
       url.erase(0, login + 1);
     else if (has_login(parts))
       url = "...";  // a password with "/", "?" or "#" in it has no clear end
@@ -196,7 +238,9 @@ std::string without_secrets(std::string text) {
 }
 
 std::string as_one_word(std::string url) {
-  if (start_of_parameters(url) == url.npos) return url;
+  const bool is_one_url = has_scheme(url) && url.find_first_of(ends_of_urls) > url.find("://");
+  const bool has_password = is_one_url && has_login(Url(url)) && !is_prose(url);
+  if (start_of_parameters(url) == url.npos && !has_password) return url;
   for (const char end : ends_of_urls)
     boost::replace_all(url, std::string(1, end), percent_encoded({&end, 1}));
   return url;

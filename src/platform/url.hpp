@@ -27,7 +27,7 @@ Result<> check_for_secrets(std::string_view text);
 Result<> check_pattern(const std::string& pattern);
 // A text as it may be shown: its URLs lack their logins and parameters, any of which may be a secret.
 std::string without_secrets(std::string text);
-// The same request, spelt so that without_secrets() finds all its parameters in any message.
+// The same request, spelt so that without_secrets() finds its login and parameters in any message.
 std::string as_one_word(std::string url);
 // Of what is hidden in one URL. `npos` if it has none, or is not a web server's.
 std::size_t start_of_parameters(std::string_view url);

@@ -155,8 +155,10 @@ def test_a_late_writer_changes_no_later_export(
     lab.heeds_conditions = heeds_conditions
     cluster = start_cluster(3, env=lab.env)
     job = cluster.trace(write_job(tmp_path, **LARGE))
+    sent = []
     lab.intercept = gate = Gate(
-        lambda request: request.command == "PUT" and request.key.endswith("x/0.0"), only_first=True
+        lambda request: request.command == "PUT" and request.key.endswith("x/0.0") and not sent.append(request.query),
+        only_first=True,
     )
     cluster("export", job, "-o", "s3://lab/a.zarr", "--parallel", env=lab.env)  # another node takes over
     cluster("export", job, "-o", tmp_path / "first.zarr")
@@ -164,9 +166,16 @@ def test_a_late_writer_changes_no_later_export(
 
     cluster("export", job, "-o", "s3://lab/a.zarr", "--ids=5:6000", "--overwrite", env=lab.env)
     later, asked = dict(lab.objects), []
-    lab.intercept = lambda request: asked.append(request.key)
+    lab.intercept = lambda request: asked.append((request.command, request.key, request.query.get("uploadId")))
     gate.open()
-    until(lambda: asked or lab.objects != later, "the late writer is answered")
+
+    def has_given_up() -> bool:
+        """Its last steps are to abort the late chunk's upload, and to remove the two receipts of that batch."""
+        abort = ("DELETE", "a.zarr/x/0.0", sent[0]["uploadId"])
+        after = asked[asked.index(abort) :] if abort in asked else []
+        return {Path(key).suffix for command, key, _ in after if command == "DELETE"} >= {".begun", ".sent"}
+
+    until(has_given_up, "the late writer gives up")
     assert (lab.objects, lab.uploads) == (later, {})
 
 

@@ -48,10 +48,10 @@ def store_in(lab):
     return {key: data for key, data in dict(lab.objects).items() if key.startswith("a.zarr/")}
 
 
-def overlap(cluster, job, lab, is_the_request, slow_options):
+def overlap(cluster, job, lab, is_the_request, slow_options, ids="--ids=0:9"):
     """Holds one request of a first export, and all that follow, while a second writes the earlier store's bytes again."""
     lab.intercept = lambda _: False
-    cluster("export", job, "-o", OUT, "--ids=0:9", "--overwrite", env=lab.env)
+    cluster("export", job, "-o", OUT, ids, "--overwrite", env=lab.env)
     earlier, stalled = store_in(lab), threading.Event()
     gate = Gate(
         lambda request: is_slows(request) and (stalled.is_set() or (is_the_request(request) and not stalled.set()))
@@ -59,7 +59,9 @@ def overlap(cluster, job, lab, is_the_request, slow_options):
     lab.intercept = gate
     with running(cluster, "export", job, "-o", OUT, "--overwrite", *slow_options, env=slow_env(lab)) as first:
         gate.await_request()
-        cluster("export", job, "-o", OUT, "--ids=0:9", "--overwrite", env=lab.env)
+        # What an interrupted export has left needs no --overwrite.
+        is_whole = all(lab.objects[f"a.zarr/{name}"].startswith(b"{") for name in (".zgroup", ".zmetadata"))
+        cluster("export", job, "-o", OUT, ids, *["--overwrite"] * is_whole, env=lab.env)
         second = store_in(lab)
         gate.open()
         first.communicate()
@@ -77,13 +79,18 @@ def overlap(cluster, job, lab, is_the_request, slow_options):
         (r"(POST|DELETE) a.zarr/.zgroup( uploadId)?$", False),
         (r"(POST|DELETE) a.zarr/x/0.0( uploadId)?$", False),
         (r"(POST|DELETE) a.zarr/y/0.0( uploadId)?$", False),
+        (r"(POST|DELETE) a.zarr/x/1.0( uploadId)?$", False),
         (r"DELETE a.zarr/y/0.0$", True),
+        (r"DELETE a.zarr/x/2.0$", True),
     ],
 )
 def test_a_stalled_export_cannot_touch_a_later_store(cluster, job, lab, request_held, heeds_conditions):
     lab.heeds_conditions = heeds_conditions
-    options = ["--ids=20:29", "--variables=x"]
-    status, second = overlap(cluster, job, lab, lambda request: re.match(request_held, kind_of(request)), options)
+    options = ["--ids=20:3020", "--variables=x"]  # two chunks in place of three
+    status, second = overlap(
+        cluster, job, lab, lambda request: re.match(request_held, kind_of(request)), options, "--ids=0:6000"
+    )
+    assert "a.zarr/x/2.0" in second
     assert (status, lab.objects, lab.uploads) == (1, second, {})
 
 
@@ -212,7 +219,18 @@ def test_folders_and_buckets_keep_an_edited_store(cluster, job, lab, tmp_path, e
     assert contents(store) == edited and lab.written == []
 
 
-@pytest.mark.parametrize("name", ["s3://lab/in/table.nc", "s3://lab/in/*.nc", "https://lab.s3.example/in/table.nc"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "s3://lab/in/table.nc",
+        "s3://lab/in/*.nc",
+        "https://lab.s3.example/in/table.nc",
+        "s3://lab/in/table.nc#mode=bytes",
+        "https://s3.example/lab/in/table.nc#mode=bytes",
+        "https://s3.example/lab/in/{table,b}.nc",
+        "https://lab.s3.example/*/tab?e.nc",
+    ],
+)
 def test_an_input_named_by_its_url_is_kept(cluster, lab, tmp_path, name):
     lab.objects["in/table.nc"] = b"table"
     job = cluster(
@@ -221,6 +239,14 @@ def test_an_input_named_by_its_url_is_kept(cluster, lab, tmp_path, name):
     cluster("wait", job)
     said = cluster("export", job, "-o", "s3://lab/in/table.nc", "--overwrite", env=lab.env, expect=2)
     assert "own input" in said.stderr and lab.objects == {"in/table.nc": b"table"}
+    cluster("export", job, "-o", "s3://lab/out/other.nc", env=lab.env)
+
+
+def test_an_input_named_by_a_file_url_is_kept(cluster, tmp_path):
+    (table := tmp_path / "table.nc").write_bytes(b"table")
+    job = cluster.trace(write_job(tmp_path, particles={"count": 5}), "--set", f'inputs=["file://{table}#mode=bytes"]')
+    assert "own input" in cluster("export", job, "-o", table, "--overwrite", expect=2).stderr
+    assert table.read_bytes() == b"table"
 
 
 def test_a_refused_flux_map_writes_nothing(cluster, lab, tmp_path):

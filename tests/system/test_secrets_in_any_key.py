@@ -1,7 +1,9 @@
 """No secret in a URL is stored, whichever key of a job holds it."""
 
 import json
+import subprocess
 
+import golden
 import tidewright as tw
 from harness import write_job
 
@@ -10,12 +12,22 @@ URLS = [
     "https://me:a/madeup@127.0.0.1/table.nc",
     "https://127.0.0.1/a table.nc?a=b c&k=madeup",
     "https://127.0.0.1/table.nc?eyJmadeup",
+    "https://me@lab.test:a/madeup@127.0.0.1/table.nc",
+    "https://me@lab.test:12/madeup@127.0.0.1/table.nc",
+    "https://me:open madeup@127.0.0.1/table.nc",
+    "https://127.0.0.1/table.nc?madeup",
     "ftp://me:madeup@127.0.0.1/table.nc",
     "s3://key:madeup@lab/table.nc",
     "s3://lab/table.nc?X-Amz-Signature=madeup",
 ]
 PYTHON = """
 import tidewright as tw
+
+TABLE = (
+    "https://127.0.0.1/tables/t.nc"
+    "?token=madeup"
+)
+LOGIN = "https://me:" + 'madeup@127.0.0.1/t.nc'
 
 @tw.physics(mass=1.0)
 def halve(p, field, dt, table=""):
@@ -73,3 +85,18 @@ def test_a_secret_that_the_nodes_would_need_is_refused(cluster, tmp_path):
 
     said = cluster("submit", write_job(tmp_path, code=CPP.replace("DEFAULT", URLS[0])), expect=2).stderr
     assert "physics.source: a URL holds a password" in said and "madeup" not in said
+
+
+def test_a_mail_address_after_a_url_is_no_login(cluster, tmp_path):
+    code = CPP.replace("DEFAULT", "see https://example.org, or write to me@example.org")
+    cluster.trace(write_job(tmp_path, code=code, particles={"count": 5}))
+
+
+def test_restore_leaves_out_a_password_that_an_earlier_version_stored(start_cluster, tmp_path):
+    """0.16.0 wrote this back-up, of a job with URLS[0] under `inputs`."""
+    archive = golden.ARCHIVES / "secrets/backup-0.16.0.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)
+    cluster = start_cluster(2)
+    cluster("restore", tmp_path / "backup")
+    stored = [file.read_bytes() for file in cluster.file.parent.rglob("*") if file.is_file()]
+    assert any(b"127.0.0.1/table.nc" in data for data in stored) and not any(b"madeup" in data for data in stored)

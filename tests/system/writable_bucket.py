@@ -28,12 +28,14 @@ class Lab:
     def __init__(self, url: str) -> None:
         self.objects: dict[str, bytes] = {}
         self.uploads: dict[str, dict[int, bytes]] = {}
+        self._keys_of_uploads: dict[str, str] = {}
         self.written: list[str] = []
         self.heeds_conditions = True
+        self.may_abort = True
         self.intercept: Callable[[Any], object] = lambda _: False
         self.env = stores.NO_AWS | {"AWS_ENDPOINT_URL": url, "CLOUDSDK_API_ENDPOINT_OVERRIDES_STORAGE": url}
         self.env |= {"AWS_ACCESS_KEY_ID": stores.KEY_ID, "AWS_SECRET_ACCESS_KEY": stores.SECRET}
-        self._lock = threading.Lock()
+        self.lock = threading.Lock()
 
     def save(self, prefix: str, folder: Path) -> Path:
         for key, data in list(self.objects.items()):
@@ -50,7 +52,7 @@ class Lab:
             return True
         if bucket != "lab":
             return refuse(request, 404, "NoSuchBucket")
-        with self._lock:
+        with self.lock:
             status, body = self._read(request) if request.command in ("GET", "HEAD") else self._write(request)
         if status >= 400:
             return refuse(request, status, body.decode())
@@ -79,8 +81,12 @@ class Lab:
             return 400, b"BadDigest"
         if "uploads" in query:
             self.uploads[upload := f"a/b+{uuid.uuid4().hex}"] = {}
+            self._keys_of_uploads[upload] = key
             return 200, f"<Result><UploadId>{upload}</UploadId></Result>".encode()
-        if (upload := query.get("uploadId", "")) and upload not in self.uploads:
+        upload = query.get("uploadId", "")
+        if upload and request.command == "DELETE" and not self.may_abort:
+            return 403, b"AccessDenied"
+        if "uploadId" in query and (upload not in self.uploads or self._keys_of_uploads[upload] != key):
             return 404, b"NoSuchUpload"
         if "partNumber" in query:
             self.uploads[upload][int(query["partNumber"])] = body
@@ -91,6 +97,9 @@ class Lab:
             (self.uploads if upload else self.objects).pop(upload or key, None)
             return 204, b""
         if upload:
+            etags = [etag_of(part) for _, part in sorted(self.uploads[upload].items())]
+            if re.findall("<ETag>(.*?)</ETag>", body.decode()) != etags:
+                return 400, b"InvalidPart"
             body = b"".join(part for _, part in sorted(self.uploads.pop(upload).items()))
         self.objects[key] = body
         self.written.append(key)

@@ -42,8 +42,7 @@ std::string_view text_of(ByteView bytes) {
 bool is_googles(const std::string& url) { return url.starts_with("gs:"); }
 
 Version version_in(const HttpResponse& response, const std::string& url) {
-  if (response.status == not_found)
-    return {is_googles(url) ? "x-goog-if-generation-match: 0" : "If-None-Match: *", false};
+  if (response.status == not_found) return Version::of_free_name(url);
   const std::string generation = is_googles(url) ? response.header("x-goog-generation") : "";
   return {generation.empty() ? "If-Match: " + response.header("etag")
                              : "x-goog-if-generation-match: " + generation,
@@ -69,6 +68,10 @@ void take_error_from_body(HttpResponse& response, std::string_view body, Tries& 
 }
 
 }  // namespace
+
+Version Version::of_free_name(const std::string& url) {
+  return {is_googles(url) ? "x-goog-if-generation-match: 0" : "If-None-Match: *", false};
+}
 
 Fingerprint Fingerprint::of(ByteView contents) {
   Fingerprint print{.bytes = contents.size()};
@@ -228,6 +231,9 @@ Result<std::string> Buckets::begin_upload(const std::string& url) {
                                  .expected = {not_implemented},
                                  .element = "UploadId"},
                                 &answer);
+  // Cloud Storage has separate rights for multipart uploads. A key that may not write fails at the plain
+  // write.
+  if (!response && is_denial(response.error())) return "";
   TW_TRY(response);
   return response->status == not_implemented ? "" : xml_element(text_of(answer), "UploadId");
 }
@@ -269,8 +275,14 @@ Result<std::optional<std::int64_t>> Buckets::complete(const Upload& upload, Fing
 }
 
 Result<> Buckets::abort(const Upload& upload) {
-  TW_TRY(perform(
-      {.method = "DELETE", .url = upload.url, .query = "?" + query_of(upload), .expected = {not_found}}));
+  auto response = perform(
+      {.method = "DELETE", .url = upload.url, .query = "?" + query_of(upload), .expected = {not_found}});
+  if (!response && is_denial(response.error()))
+    response = perform({.method = "PUT",
+                        .url = upload.url,
+                        .query = "?partNumber=1&" + query_of(upload),
+                        .expected = {not_found}});
+  TW_TRY(response);
   return {};
 }
 

@@ -22,6 +22,7 @@ struct Version {
   std::string condition;
   bool exists = false;
 
+  static Version of_free_name(const std::string& url);
   bool operator==(const Version&) const = default;
 };
 
@@ -53,14 +54,16 @@ class Buckets {
   // Removes the object only if it has those bytes.
   Result<> remove_if(const std::string& url, ByteView bytes);
 
-  // The upload's id. It is empty if the server has no multipart uploads.
+  // The upload's id. It is empty if the server has no multipart uploads, or the key may begin none.
   Result<std::string> begin_upload(const std::string& url);
   Result<std::string> put_part(const Upload& upload, std::size_t index, ByteView bytes);  // returns its ETag
   // The object's stamp, as a listing gives it, or 0 if that is not known. Nothing if the upload was aborted,
   // or the name has another version. Cloud Storage takes no version here.
   Result<std::optional<std::int64_t>> complete(const Upload& upload, Fingerprint contents,
                                                const Version& version = {});
-  Result<> abort(const Upload& upload);  // it may have ended already
+  // It may have ended already. Without the right to abort, its first part is emptied, so that a completion
+  // names a part that is gone.
+  Result<> abort(const Upload& upload);
 
   Result<bool> has(const std::string& url);
   Result<Version> version_of(const std::string& url);
