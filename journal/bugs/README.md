@@ -113,7 +113,7 @@ Worst class first. Each entry names its test in full.
 | [old-back-up-notes](bug-old-back-up-notes-notes-of-0-13-0-cross-to-the-original.md) | notes from a back-up that 0.13.0 opened count in the original | lost data | `system/test_old_notes.py` | fixed in part |
 | [trace-04](bug-trace-04-verify-reads-a-files-last-block-from-memory.md) | `verify` and the reading back of new chunks take a file's last block from memory | lost data | `bugs/trace-04-verify-reads-a-files-last-block-from-memory.py` | open |
 | [unchecked-back-up](bug-unchecked-back-up-a-repeat-passes-rotten-files.md) | a repeated `backup` exited 0 over rotten files | lost data | `system/test_backups_hold.py` | fixed |
-| [freight-04](bug-freight-04-an-input-in-netcdfs-spelling-is-replaced.md) | an input that is named as netCDF spells it is replaced | lost data | `bugs/freight-04-an-input-in-netcdfs-spelling-is-replaced.py` | open |
+| [freight-04](bug-freight-04-an-input-in-netcdfs-spelling-is-replaced.md) | an input that is named as netCDF spells it is replaced | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -635,7 +635,7 @@ Worst class first. Each entry names its test in full.
 | [vault-01](bug-vault-01-a-done-jobs-id-reads-in-part-during-a-restore.md) | a done job's id reads in part during a restore | wrong answer | `system/test_partly_restored.py` | fixed |
 | [watch-01](bug-watch-01-a-restored-jobs-latest-id-is-denied.md) | a restored job's latest id was denied (also vault-02) | wrong answer | `system/test_backups_hold.py` | fixed |
 | [watch-02](bug-watch-02-without-a-coordinator-a-cancelled-job-is-short-in-silence.md) | without a coordinator, a cancelled job reads short, in silence | wrong answer | `sim/stories/stopped_jobs_test.cpp` | fixed |
-| [freight-01](bug-freight-01-a-woken-export-writes-over-a-later-store.md) | a woken export writes its chunks over a later store | wrong answer | `bugs/freight-01-a-woken-export-writes-over-a-later-store.py` | open |
+| [freight-01](bug-freight-01-a-woken-export-writes-over-a-later-store.md) | a woken export writes its chunks over a later store | wrong answer | `system/test_exports_without_a_fence.py` | fixed in part |
 | [key-over-files](bug-key-over-files-a-key-overruled-the-files.md) | `positive` and `periods` overruled the files | wrong answer | `system/test_dispersion_inputs.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
@@ -676,7 +676,7 @@ Worst class first. Each entry names its test in full.
 | [books-03](bug-books-03-a-folder-under-an-open-one-is-taken.md) | a folder is taken though another user can change one above it | security | `system/test_folders.py` | fixed |
 | [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | fixed |
 | [link-15](bug-link-15-a-secret-under-inputs.md) | a secret under `inputs` was stored | security | `system/test_secrets_in_any_key.py` | fixed |
-| [freight-03](bug-freight-03-some-passwords-and-tokens-are-still-stored.md) | some passwords and tokens are still stored | security | `bugs/freight-03-some-passwords-and-tokens-are-still-stored.py` | open |
+| [freight-03](bug-freight-03-some-passwords-and-tokens-are-still-stored.md) | some passwords and tokens are still stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -1092,4 +1092,5 @@ Worst class first. Each entry names its test in full.
 | [vault-05](bug-vault-05-backup-fails-whenever-jobs-cannot-run.md) | `backup` failed whenever no job could run | other promise | `system/test_backups_hold.py` | fixed |
 | [vault-08](bug-vault-08-a-drained-node-takes-a-restores-copies.md) | a drained node took a restore's copies | other promise | `unit/store/garbled_writes_test.cpp` | fixed |
 | [watch-04](bug-watch-04-an-unfinished-job-shows-as-wholly-stepped.md) | an unfinished job shows as wholly stepped | other promise | `unit/control/marks_test.cpp` | fixed |
-| [freight-02](bug-freight-02-one-killed-export-blocks-a-name-for-good.md) | without the right to abort uploads, one interrupted export blocks a name for good | other promise | `bugs/freight-02-one-killed-export-blocks-a-name-for-good.py` | open |
+| [freight-02](bug-freight-02-one-killed-export-blocks-a-name-for-good.md) | without the right to abort uploads, one interrupted export blocks a name for good | other promise | `system/test_exports_without_a_fence.py` | fixed |
+| [surplus-chunks](bug-surplus-chunks-removing-them-is-slow.md) | replacing a large store in a bucket with a small one is slow | other promise | `system/test_exports_without_a_fence.py` | open |
