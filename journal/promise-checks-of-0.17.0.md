@@ -68,3 +68,39 @@ In the history of 170101, `--plant` caught all 47 defects that had a place. 15 h
 - A starting node does not drop its files from the page cache before it checks them (`Shelf::recover_next`). After a restart of only the process, copies may count unread (P231, P234). Only read.
 - `deleted.jobs` and `drained.nodes` are reread through the page cache too.
 - Clocks that jump, across drains, disk lists and a new etcd, were not tried.
+
+## After the fixes of marks, notes and ids
+
+An independent test ran the check twice on 0.17.0 as it was begun (30ccb5b4), on six cores of a crowded machine. **No promise was broken.**
+
+| `--seed` | Cluster | Other options | Faults | Jobs | Records compared |
+|---|---|---|---|---|---|
+| 171811 | `--nodes 6` | `--minutes 8 --scale 0.1 --rest 4 --owners 1 --in-turn` | 54 | 159 | 12.4 million |
+| 171822 | `--nodes 5` | `--minutes 7 --scale 0.1 --rest 4 --owners 2 --in-turn` | 75 | 185 | 10.7 million |
+
+| `--seed` | `--jobs` | `--rounds`, each of which was drawn |
+|---|---|---|
+| 171811 | `tiny,listed,members,brief,archived,throws` | `old_copies`, `lists_lost`, `drained_after_cancel`, `wiped_then_orphaned`, `stopped_wide`, `stopped_job`, `last_word`, `mended`, `cut_short`, `former_id`, `late_disk`, `audited`, `etcd_lost`, `replaced` |
+| 171822 | The same, and `stream` | `storm`, `tempest`, `blackout`, `cancelled_and_kept`, `retired`, `drained_through`, `saved`, `saved_all`, `restored_twice`, `moved`, `backed_up`, `rot_and_verify` |
+
+`restarted_without_etcd`, which shows the open durable-41, was not among them.
+
+### By hand
+
+| What | Result |
+|---|---|
+| A `restore` that finds its job, and then an older note of its deletion | The job is erased if the note [is read late](bugs/bug-tidemark-01-a-note-that-is-read-late-erases-a-restored-job.md), if [the line that took it back is damaged](bugs/bug-tidemark-02-damage-to-one-disks-notes-erases-a-restored-job.md), or if [its node was not forgotten](bugs/bug-tidemark-05-a-note-of-the-same-list-erases-a-restored-job.md). |
+| noted-12, with a `move` | [tidemark-03](bugs/bug-tidemark-03-a-move-forgets-the-high-water-mark.md): the mark is gone, and `drain` passes. |
+| A back-up that rots on its device | [tidemark-04](bugs/bug-tidemark-04-a-repeated-backup-rereads-from-memory.md): a repeat rereads the page cache. |
+| A back-up's files flipped, zeroed, cut, swapped or removed, 66 times | Held. Each repeat mended it, and another cluster restored it. |
+| Over 200 random back-ups, restores, deletions, moves and losses of etcd, on pairs of clusters | Held. Every former id read whole, and every deleted one was denied. |
+| Done, cancelled and unfinished jobs of 0.13.0 and 0.16.0, and a back-up of 0.16.0, through an upgrade, drains and a `move` | Held, with no false warning. |
+| A paused or cancelled job whose holders are killed or paused, or whose chunks are damaged | Held. Every short read warned. |
+| `cancel`, `read`, `backup` and `restore` beside a frozen, full or dead disk | Held. The frozen one cost `restore` 67 s, as in 0.16.0. |
+
+### Leads
+
+- The list's serial follows the calendar. A forgotten disk's list from a clock that was ahead would outrank a later restore. Only read.
+- A reader that gives up a listed leg of an unfinished job compares it only with the mark's `legs`, and not its bands (`Results::drive`). Only read.
+- A back-up's `job` file or list that gives EIO is never written again, unlike a pack. Only read.
+- No test now passes the bound on former ids, so none covers which of them are kept.

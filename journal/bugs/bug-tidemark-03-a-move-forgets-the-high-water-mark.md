@@ -7,6 +7,6 @@
 
 **How it showed.** This is noted-12 with a `move` during the stop of all nodes. Two nodes started on old copies of their folders, and the job was cancelled. It read short of its earlier `stored_until` with no warning, and `drain` called both safe to stop (P28, P44, P173, P428). Without the `move` the read warned, and the drain waited. 0.16.0 fails with or without it.
 
-**Cause.** From reading: an unfinished job's mark is only in etcd, and `move` begins with an empty one. The mark is then in doubt, but `uncounted_disks` takes an old copy for the disk itself. [The design](../a-high-water-mark.md) foresaw this for a lost etcd, but every `move`, and so every new Slurm allocation, is that case.
+**Cause.** From reading: an unfinished job's mark is only in etcd, and `move` begins with an empty one. The mark is then in doubt, but `uncounted_disks` takes an old copy for the disk itself. [The design](../a-high-water-mark.md) foresaw this for a lost etcd, but every `move`, such as that which the Slurm script runs to resume, is that case.
 
 **Why it is open.** No fix has been tried.
