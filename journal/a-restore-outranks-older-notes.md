@@ -4,14 +4,16 @@
 
 ## What we chose
 
-The disk list is the clock. A disk that was forgotten has an earlier list than any that a restore has seen since.
+A note says which restore its deletion followed, and counts only against that one and earlier ones.
 
-1. Such a restore writes the back-up's ids and the list's serial into the record. A deed's stamp has that serial and the count of ids, so a revised deed replaces the earlier one, and puts right an etcd that has gone back. `restore` is answered once two deeds have it.
-2. A node reports a note with the serial of its own list. If that is lower, the note is void.
-3. The node is sent the deed, and appends a line that takes the note back. It gets no later list until that is synced.
-4. `move` applies the same rule before it spreads notes.
+1. Each such restore writes the back-up's ids and a higher number, `affirmed`, into the record. It comes from the calendar, so it exceeds any that etcd has lost. A deed's stamp has that number and the count of ids, so a revised deed replaces the earlier one, and puts right an etcd that has gone back. `restore` is answered once two deeds have it.
+2. A node that notes a deletion copies that number from its own deed, into a line behind the note. Other notes keep their bytes, and count as 0. A note with a lower number than the job's is void.
+3. Such a node is sent the deed, and appends a line that takes the note back. That only lets it hold the job again: the note is void with or without that line.
+4. `move` applies the same rule before it spreads notes. The deletions of an opened back-up take the numbers of its deeds.
 
-A later deletion is noted by disks that have the later list, so it holds. The new fields are skippable, and notes keep their bytes.
+## What failed first
+
+The first version dated a note by its node's present disk list, and held new lists back from nodes with void notes. An independent test broke that in three ways: a note [that is read late](bugs/bug-tidemark-01-a-note-that-is-read-late-erases-a-restored-job.md) or [comes back through damage](bugs/bug-tidemark-02-damage-to-one-disks-notes-erases-a-restored-job.md) looked new, and nodes [that were only away](bugs/bug-tidemark-05-a-note-of-the-same-list-erases-a-restored-job.md) had the restore's own list. The date has to be in the note. The list now dates nothing, and is held back from nobody.
 
 ## Options
 
@@ -22,6 +24,9 @@ These were judged by reading, and not built.
 | Restore the later life first | It does not help a job that is already done, or two back-ups. |
 | A new id, whenever disks were forgotten | It breaks P440 in the very disaster that a back-up is for, needs the room twice, and needs a lasting record of forgettings. |
 | Ignore notes while a settled etcd has the job | A note is itself the sign that etcd has gone back. |
-| A number for each life, in every note | Notes, tombstones, the bulletin and opened back-ups would all change. |
+| A new id, whenever the job came back from disks | With an old copy of etcd nothing came back, and nothing shows that a note exists. Only a new id at every restore is safe, and then no repeat is cheap. |
+| The number in every tombstone and in the bulletin | It would also reach nodes that have no deed, but changes what every node is sent. |
 
-**What stays.** A node that hears a deletion but not the current list dates its note too early. If etcd and all other notes are then lost, the job returns. And if the line that takes a note back is lost to more than one damaged byte, the note counts again.
+**Cost.** Every restore that finds its job, even a repeat, writes the record and appends it to the deeds, so it needs room on two disks. Nothing compacts a deed, and its file may have 64 MiB.
+
+**What stays.** A node that lacks the revised deed when it hears of a later deletion writes a void note. Up to 64 nodes are sent that deed. If etcd and all their notes are lost, the job returns. And if etcd has lost one restore, and the next is dated earlier by a wrong calendar, a deletion between the two counts.

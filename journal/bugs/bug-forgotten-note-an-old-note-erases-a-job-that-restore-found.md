@@ -11,4 +11,4 @@
 
 **Fix.** The job's record and deeds now say when a restore confirmed it, and older notes are taken back: [a restore outranks older notes](../a-restore-outranks-older-notes.md).
 
-**Cost.** A restore that finds its job writes the record and its deeds once more, unless the disk list and the ids are as they were.
+**Cost.** A restore that finds its job writes the record and its deeds once more.

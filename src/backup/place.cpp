@@ -7,6 +7,7 @@
 #include "export/draft.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/objects/buckets.hpp"
+#include "platform/real/page_cache.hpp"
 
 namespace tidewright::backup {
 namespace {
@@ -104,6 +105,7 @@ Result<std::optional<Bytes>> Place::read(const std::string& name) const {
   if (error == std::errc::no_such_file_or_directory) return std::nullopt;
   if (error) return cannot("read", path, error);
   if (size > file_bytes_max) return failure(path + " is too large to be one of a back-up's files");
+  platform::drop_from_cache(path, 0, size);  // the cache may have a sound copy of what has rotted
   return platform::read_part(path, 0, size).map([](Bytes bytes) { return std::optional(std::move(bytes)); });
 }
 

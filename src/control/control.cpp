@@ -60,7 +60,9 @@ class Control::Parts final : public platform::Network::Receiver {
     } else if (auto* request = std::get_if<Request>(&*message)) {
       on_request(from, std::move(*request));
     } else if (auto* filing = std::get_if<Filing>(&*message)) {
-      if (pass_down(*filing)) store_.file(filing->job, std::move(filing->deed));
+      // A deed that comes late must not take back the note of a deletion that followed it.
+      if (pass_down(*filing) && !bulletin_.deleted().contains(filing->job))
+        store_.file(filing->job, std::move(filing->deed));
     } else if (const auto* fetch = std::get_if<FetchDeed>(&*message)) {
       store_.read_deed(fetch->job, [this, from, job = fetch->job](store::Deed deed) {
         links_.reply(from, FetchedDeed{job, std::move(deed)});

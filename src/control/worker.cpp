@@ -170,11 +170,11 @@ void Worker::feed_deeds() {
       std::ranges::set_difference(store_.buried(), bulletin_.deleted(), std::back_inserter(untold_));
   }
   std::map<JobId, store::Holding> deeds;
-  if (const store::ListState list = store_.list_state(); list.is_read) {
-    const store::Stamp note{.rank = store::Rank::deleted, .affirmed = list.last_serial()};
-    for (const JobId job : untold_) deeds.emplace(job, as_holding(job, {.stamp = note}));
+  for (const auto& [job, filed] : store_.deeds()) {
+    const bool is_note = filed.stamp.rank == store::Rank::deleted;
+    if (is_note == std::ranges::binary_search(untold_, job)) deeds.emplace(job, as_holding(job, filed));
   }
-  for (const auto& [job, filed] : store_.deeds()) deeds.emplace(job, as_holding(job, filed));
+  for (const JobId job : untold_) deeds.emplace(job, as_holding(job, {.stamp = {store::Rank::deleted}}));
   if (deeds == deeds_fed_) return;
   for (const auto& [job, holding] : deeds_fed_)
     if (!deeds.contains(job)) feed_.update({job, deed_shard}, {});
@@ -274,7 +274,9 @@ Answer Worker::locate(const ask::Locate& question, NodeId self) const {
   locations.cut_to_page();
   const auto filed = store_.deeds().find(question.job);
   if (filed != store_.deeds().end() && counts_as(filed->second, {})) locations.deeds = locations.nodes;
-  locations.may_be_done = filed != store_.deeds().end() && filed->second.stamp.rank >= store::Rank::finished;
+  locations.may_be_done = filed != store_.deeds().end() &&
+                          filed->second.stamp.rank >= store::Rank::finished &&
+                          filed->second.stamp.rank != store::Rank::deleted;
   if (!store_.is_checked()) locations.checking = locations.nodes;
   return locations;
 }

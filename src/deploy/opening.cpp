@@ -113,7 +113,16 @@ Result<> take_over(const fs::path& data, const ClusterFile& cluster, const std::
   const Result<std::string> old = notes_in(data);
   TW_TRY(old);
   if (old->empty() && deleted.empty()) return set_mark(data, cluster);
-  const Bytes lines = store::burial_lines(deleted, store::burial_seal(cluster.id(), cluster.opening));
+  // These deletions are decided, so each note must outrank the folder's deed, whatever a restore wrote there.
+  store::Affirmations ended;
+  for (const JobId job : deleted) {
+    const Result<std::string> file = platform::read_text(data / store::deed_name(job));
+    if (!file) continue;
+    const store::Stamp stamp =
+        store::deed_file_in(std::as_bytes(std::span(*file)), job, cluster.id()).deed.stamp;
+    if (stamp.affirmed > 0) ended[job] = stamp.affirmed;
+  }
+  const Bytes lines = store::burial_lines(deleted, store::burial_seal(cluster.id(), cluster.opening), ended);
   const std::string own(reinterpret_cast<const char*>(lines.data()), lines.size());
   TW_TRY(platform::write_private(data / store::burials_name, *old + own));
   TW_TRY(set_mark(data, cluster));

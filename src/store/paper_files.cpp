@@ -27,6 +27,10 @@ std::string burial_of(JobId job, std::uint64_t seal) {
 
 std::uint64_t pardon_seal(std::uint64_t seal) { return XXH3_64bits(&seal, sizeof seal); }
 
+std::uint64_t affirmation_seal(JobId job, std::uint64_t seal) {
+  return XXH3_64bits_withSeed(&job, sizeof job, ~seal);
+}
+
 // The job of a line that differs from a sound one in at most one byte. Seals are random and have 64 bits,
 // so no line of another comes that near.
 std::optional<JobId> job_of_line(std::string_view line, std::uint64_t seal) {
@@ -92,10 +96,11 @@ std::size_t size_of_page(ByteView rest) try {
 
 }  // namespace
 
-Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal) {
+Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal, const Affirmations& ended) {
   Bytes lines;
   for (const JobId job : jobs) {
-    const std::string line = burial_of(job, seal);
+    std::string line = burial_of(job, seal);
+    if (ended.contains(job)) line += burial_of(ended.at(job), affirmation_seal(job, seal));
     append(lines, std::as_bytes(std::span(line)));
   }
   return lines;
@@ -106,15 +111,23 @@ Bytes pardon_lines(const std::set<JobId>& jobs, std::uint64_t seal) {
 }
 
 std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal) {
+  Affirmations ended;
+  return burials_in(bytes, seal, ended);
+}
+
+std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal, Affirmations& ended) {
   const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   std::set<JobId> jobs;
+  JobId last_noted = 0;
   for (std::size_t at = 0, next = 0; at + burial_bytes <= text.size(); ++at) {
     const std::string_view line = text.substr(at, burial_bytes);
     if (at != next && line.back() != '\n') continue;
     if (const std::optional<JobId> job = job_of_line(line, seal))
-      jobs.insert(*job);
+      jobs.insert(last_noted = *job);
     else if (const std::optional<JobId> pardoned = job_of_line(line, pardon_seal(seal)))
       jobs.erase(*pardoned);
+    else if (const std::optional<std::uint64_t> value = job_of_line(line, affirmation_seal(last_noted, seal)))
+      ended[last_noted] = std::max(ended[last_noted], *value);
     next = at + burial_bytes;
   }
   return jobs;

@@ -1,6 +1,7 @@
 // The files in which a data folder keeps deeds, and notes of deleted jobs. docs/storage.md has the formats.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -14,11 +15,16 @@ constexpr std::size_t burial_bytes = 33;
 
 // A note counts only under the seal that it was written with.
 constexpr std::uint64_t burial_seal(ClusterId cluster, Opening opening) { return cluster ^ opening; }
-Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal);
+// For each job that a restore had confirmed before it was deleted, its Stamp::affirmed at that time.
+using Affirmations = std::map<JobId, std::uint64_t>;
+// The note of a job in `ended` is followed by a line with that value.
+Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal, const Affirmations& ended = {});
 // Appended to the notes, these take back the earlier ones of those jobs.
 Bytes pardon_lines(const std::set<JobId>& jobs, std::uint64_t seal);
 // A line with one damaged byte still counts.
 std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal);
+// Also raises `ended` to what the notes say.
+std::set<JobId> burials_in(ByteView bytes, std::uint64_t seal, Affirmations& ended);
 
 std::string deed_name(JobId job);
 std::optional<JobId> deed_named_by(const std::string& name);

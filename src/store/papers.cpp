@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "store/paper_files.hpp"
-
 namespace tidewright::store {
 namespace {
 
@@ -42,6 +40,10 @@ void read_file(platform::Disk& disk, const std::string& name, const Salvaged& do
   });
 }
 
+Filed note_of(std::uint64_t ended) { return {.stamp = {.rank = Rank::deleted, .affirmed = ended}}; }
+
+bool is_note(const Filed& filed) { return filed.stamp.rank == Rank::deleted; }
+
 bool has_lost(const Filed& before, const Filed& now) {
   return (before.defined && !now.defined) || now.stamp.rank < before.stamp.rank;
 }
@@ -79,7 +81,8 @@ void Papers::on_listing(const Log::Listing& listing) {
   }
   std::erase_if(sizes_, [&](const auto& file) { return !there.contains(file.first); });
   std::erase_if(flawed_, [&](JobId job) { return !there.contains(job); });
-  if (std::erase_if(filed_, [&](const auto& file) { return !there.contains(file.first); }) > 0) changed_();
+  const auto is_gone = [&](const auto& file) { return !there.contains(file.first) && !is_note(file.second); };
+  if (std::erase_if(filed_, is_gone) > 0) changed_();
   for (const JobId job : unsure_)
     if (filed_.contains(job) && filed_.at(job).doubted) unwritten_.try_emplace(job);
   burials_unread_ |= burials_size_ != burials_listed_size_;
@@ -112,6 +115,7 @@ void Papers::check_all() {
 void Papers::set_disk_counts(bool counts) {
   if (std::exchange(disk_counts_, counts) == counts) return;
   for (auto& [job, filed] : filed_) {
+    if (is_note(filed)) continue;
     filed.doubted = true;
     if (counts) unread_.insert(job);
   }
@@ -119,6 +123,7 @@ void Papers::set_disk_counts(bool counts) {
 }
 
 void Papers::file(JobId job, Deed deed) {
+  if (loaded_ && deed.stamp.affirmed > ended(job)) pardon(job);
   std::size_t bytes = deed.bytes();
   for (const auto& [other, waiting] : unwritten_) bytes += other == job ? 0 : waiting.bytes();
   if (bytes > unwritten_bytes_max || deed.stamp.rank >= Rank::deleted) return;
@@ -127,12 +132,23 @@ void Papers::file(JobId job, Deed deed) {
 }
 
 void Papers::bury(JobId job) {
+  if (!loaded_) buried_unread_.insert(job);
   // A pardon may be on its way to the disk, so the note is then written again behind it.
   if (pardons_.erase(job) == 0 && !buried_.insert(job).second) return;
   unrecorded_.insert(job);
+  if (filed_.contains(job)) note_ended(job, filed_.at(job).stamp.affirmed);
+  if (unwritten_.contains(job)) note_ended(job, unwritten_.at(job).stamp.affirmed);
   if (sizes_.contains(job)) unwanted_.insert(job);
   // Many come at once, and share a sync.
   if (!std::exchange(burials_due_, true)) later_([this] { next(); });
+}
+
+void Papers::note_ended(JobId job, std::uint64_t affirmed) {
+  if (affirmed > ended(job)) {
+    ended_[job] = affirmed;
+    unrecorded_.insert(job);
+  }
+  if (ended(job) > 0) filed_[job] = note_of(ended(job));
 }
 
 void Papers::pardon(JobId job) {
@@ -155,6 +171,7 @@ void Papers::next() {
     } else if (!unread_.empty()) {
       load(unread_.extract(unread_.begin()).value());
     } else if (!std::exchange(loaded_, true)) {
+      buried_unread_.clear();
       changed_();
     } else {
       checking_all_ = false;
@@ -170,15 +187,22 @@ void Papers::finish() {
 
 void Papers::load_burials() {
   const auto take = [this](ByteView bytes) {
-    std::set<JobId> found = burials_in(bytes, seal_);
+    Affirmations read;
+    std::set<JobId> found = burials_in(bytes, seal_, read);
     burials_size_ = bytes.size();
     const std::size_t unrecorded = unrecorded_.size();
     if (!burials_unsure_) unrecorded_.clear();
     std::ranges::set_difference(buried_, found, std::inserter(unrecorded_, unrecorded_.end()));
+    for (const auto& [job, affirmed] : ended_)
+      if (buried_.contains(job) && (!read.contains(job) || read.at(job) < affirmed)) unrecorded_.insert(job);
     burials_lost_ |= unrecorded_.size() > unrecorded;
     burials_due_ = true;
     const std::size_t before = buried_.size();
     buried_.merge(found);
+    for (const auto& [job, affirmed] : read) {
+      ended_[job] = std::max(ended(job), affirmed);
+      if (buried_.contains(job)) set(job, {});
+    }
     if (buried_.size() > before) changed_();
   };
   burials_credit_bytes_ = 0;
@@ -210,7 +234,7 @@ void Papers::write_burials() {
   if (unrecorded_.empty() || shelf_.log().failing() ||
       platform_.disk.all_free_bytes() < unrecorded_.size() * burial_bytes + room_left_bytes)
     return;
-  Bytes lines = burial_lines(unrecorded_, seal_);
+  Bytes lines = burial_lines(unrecorded_, seal_, ended_);
   const std::size_t bytes = lines.size();
   append(burials_name, std::move(lines), [this, bytes, jobs = unrecorded_](bool synced) {
     if (burials_size_) *burials_size_ += bytes;
@@ -230,13 +254,14 @@ void Papers::write_pardons() {
       buried_.erase(job);
       unrecorded_.erase(job);
       unwanted_.erase(job);
+      if (filed_.contains(job) && is_note(filed_.at(job))) filed_.erase(job);
     }
     changed_();
   });
 }
 
 void Papers::load(JobId job) {
-  if (buried_.contains(job)) return remove(job);
+  if (buried_.contains(job) && buried_unread_.erase(job) == 0) return remove(job);
   busy_ = true;
   const auto take = [this, job](const Salvage& got) {
     const DeedFile contents = deed_file_in(got.bytes, job, cluster_);
@@ -248,6 +273,14 @@ void Papers::load(JobId job) {
     } else {
       sizes_.try_emplace(job);
       flawed_.insert(job);
+    }
+    // Only bury() leads here with a buried job. A note that is merely found on the disk may be older than the
+    // deed.
+    if (buried_.contains(job)) {
+      note_ended(job, contents.deed.stamp.affirmed);
+      burials_due_ = true;
+      set(job, {});
+      return finish();
     }
     Filed found{!contents.deed.definition.empty(), contents.deed.stamp};
     const bool is_news = !filed_.contains(job) || filed_.at(job) != found;
@@ -319,6 +352,7 @@ void Papers::append(const std::string& name, Bytes bytes, std::function<void(boo
 void Papers::set(JobId job, Filed filed) {
   if (buried_.contains(job) && sizes_.contains(job)) unwanted_.insert(job);
   filed.doubted |= filed != Filed() && !disk_counts_;
+  if (buried_.contains(job) && ended(job) > 0) filed = note_of(ended(job));
   if (filed == (filed_.contains(job) ? filed_.at(job) : Filed())) return;
   filed_[job] = filed;
   if (filed == Filed()) filed_.erase(job);

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "store/paper.hpp"
+#include "store/paper_files.hpp"
 #include "store/shelf.hpp"
 
 namespace tidewright::store {
@@ -17,6 +17,7 @@ class Papers {
 
   // Until then, more may be on the disk than filed() and buried() say.
   bool loaded() const { return loaded_; }
+  // A buried job that a restore had confirmed stays here, with its note's stamp: see Stamp::affirmed.
   const std::map<JobId, Filed>& filed() const { return filed_; }
   const std::set<JobId>& buried() const { return buried_; }
   bool has_noted_burials() const { return unrecorded_.empty(); }
@@ -27,6 +28,7 @@ class Papers {
   void set_disk_counts(bool counts);
 
   // Best effort: it has worked when filed() says so. A record never replaces one of a higher rank.
+  // One of a restore that came after the job's deletion takes back the note.
   void file(JobId job, Deed deed);
   // Gives whatever is intact. If too many are waiting it does not call back.
   void read(JobId job, std::function<void(Deed)> done);
@@ -34,14 +36,15 @@ class Papers {
   void check(JobId job);
   // Notes for good that the job was deleted, and then removes its deed.
   void bury(JobId job);
-  // Takes back that note. Best effort: the job leaves buried() once that is synced.
-  void pardon(JobId job);
   // Finds the files that are new, changed or gone.
   void on_listing(const Log::Listing& listing);
 
  private:
   void next();
   void finish();
+  void pardon(JobId job);  // the job leaves buried() once that is synced
+  std::uint64_t ended(JobId job) const { return ended_.contains(job) ? ended_.at(job) : 0; }
+  void note_ended(JobId job, std::uint64_t affirmed);
   void load_burials();
   void write_burials();
   void write_pardons();
@@ -74,6 +77,8 @@ class Papers {
 
   std::set<JobId> buried_, unrecorded_;  // the latter are not yet on the disk
   std::set<JobId> pardons_;              // of buried_: those to be taken back
+  std::set<JobId> buried_unread_;  // before their deeds were read, which may say what the deletion ended
+  Affirmations ended_;
   std::optional<std::uint64_t> burials_size_;
   std::uint64_t burials_credit_bytes_ = 0;  // for rereading them
   bool burials_flawed_ = false;             // the last read failed, at least in part

@@ -21,6 +21,7 @@ struct Listed {
   std::set<JobId> deeds, jobs;  // the latter have a deed, chunks or seeds here, or are about to
   std::uint64_t bytes = 0;
   std::uint64_t serial = 0;  // of its last disk list, under any seal
+  Affirmations ended;        // by its notes
 };
 
 Result<> list_into(std::vector<Listed>& all, IdleFolders folders) {
@@ -67,8 +68,10 @@ bool is_whole(const Deed& deed) { return !deed.definition.empty() && !deed.recor
 // A deletion is noted on two disks wherever there are two to be had, so only one file may be done without.
 Result<std::vector<std::set<JobId>>> read_burials(std::span<Listed> all, std::uint64_t seal) {
   std::vector<std::set<JobId>> noted;
-  TW_TRY(read_each(all, burials_name,
-                   [&](ByteView file) { return !noted.emplace_back(burials_in(file, seal)).empty(); }));
+  TW_TRY(read_each(all, burials_name, [&](ByteView file) {
+    Affirmations& ended = all[noted.size()].ended;
+    return !noted.emplace_back(burials_in(file, seal, ended)).empty();
+  }));
   std::vector<std::string> unread;
   for (const Listed& listed : all)
     if (listed.unreadable.contains(burials_name))
@@ -97,24 +100,26 @@ Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t stayin
                                        std::uint64_t seal) {
   const auto noted = read_burials(all, seal);
   TW_TRY(noted);
-  std::map<JobId, std::uint64_t> last_noted;
-  for (std::size_t index = 0; index < all.size(); ++index)
-    for (const JobId job : (*noted)[index]) last_noted[job] = std::max(last_noted[job], all[index].serial);
+  Affirmations ended;
+  for (const Listed& listed : all)
+    for (const auto& [job, affirmed] : listed.ended) ended[job] = std::max(ended[job], affirmed);
   std::set<JobId> buried;
-  for (const auto& [job, serial] : last_noted) {
+  for (const JobId job : all_of(*noted)) {
     std::uint64_t affirmed = 0;
-    TW_TRY(read_each(all, deed_name(job), [&, id = job](ByteView file) {
-      affirmed = std::max(affirmed, deed_file_in(file, id, cluster).deed.stamp.affirmed);
+    TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
+      affirmed = std::max(affirmed, deed_file_in(file, job, cluster).deed.stamp.affirmed);
       return true;
     }));
-    if (affirmed <= serial) buried.insert(job);
+    if (affirmed <= (ended.contains(job) ? ended.at(job) : 0)) buried.insert(job);
   }
   for (std::size_t index = 0; index < staying; ++index) {
     std::set<JobId> news, pardoned;
     std::ranges::set_difference((*noted)[index], buried, std::inserter(pardoned, pardoned.end()));
     if (!pardoned.empty()) TW_TRY(add_to(all[index], burials_name, pardon_lines(pardoned, seal)));
     std::ranges::set_difference(buried, (*noted)[index], std::inserter(news, news.end()));
-    if (!news.empty()) TW_TRY(add_to(all[index], burials_name, burial_lines(news, seal)));
+    for (const auto& [job, affirmed] : ended)
+      if (buried.contains(job) && all[index].ended[job] < affirmed) news.insert(job);
+    if (!news.empty()) TW_TRY(add_to(all[index], burials_name, burial_lines(news, seal, ended)));
   }
   return buried;
 }

@@ -281,8 +281,6 @@ void Store::drop_seeds(JobId job) {
 void Store::file(JobId job, Deed deed) {
   // A deed is filed as its job is taken, and as it ends: when its seeds, and its results, are whole.
   for (const JobId id : {seeds_id(job), job}) parts_->manifest.note(id);
-  if (const ListState list = list_state(); list.is_read && deed.stamp.affirmed > list.last_serial())
-    parts_->papers.pardon(job);
   parts_->papers.file(job, std::move(deed));
 }
 

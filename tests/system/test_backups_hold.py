@@ -156,6 +156,31 @@ def test_a_move_takes_back_a_note_from_before_a_restore(tmp_path, nodes):  # noq
     assert cluster.start().read(job) == records
 
 
+@pytest.mark.parametrize("how", [[], ["--backup", "--drop"]], ids=["move", "back-up"])
+def test_a_move_keeps_a_deletion_that_followed_a_restore(tmp_path, nodes, how):  # noqa: F811
+    cluster, place = nodes(3).init().start(), tmp_path / "saved"
+    job = cluster.trace(write_job(tmp_path, **SMALL), "--set", "copies=3")
+    cluster("backup", place)
+    cluster("restore", place)
+    cluster.kill(2)
+    cluster("delete", job)
+    cluster.kill()
+    cluster.deal(*how)
+    cluster.start()
+    until(lambda: not any(cluster.root.glob(f"*/{job}*")), "nothing is left of it")
+    assert not cluster.status()["jobs"]
+
+
+def test_a_repeat_drops_each_file_from_the_cache_before_it_rereads_it(cluster, tmp_path):
+    job, place, log = cluster.trace(write_job(tmp_path, **SMALL)), tmp_path / "saved", tmp_path / "calls"
+    cluster("backup", place, job)
+    pack = next(place.glob("*/*.results"))
+    strace = ["strace", "-f", "-o", log, f"-P{pack}", "-e", "trace=fadvise64,pread64"]
+    subprocess.run([*strace, BINARY, "backup", place, job, "--cluster", cluster.file], check=True)
+    before, read, _ = log.read_text().partition("pread64")
+    assert read and "POSIX_FADV_DONTNEED" in before
+
+
 def test_a_back_up_succeeds_while_no_job_could_run(tmp_path, nodes):  # noqa: F811
     cluster = nodes().init().start()
     job = cluster.trace(write_job(tmp_path, **SMALL))

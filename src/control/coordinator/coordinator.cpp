@@ -341,8 +341,7 @@ void Coordinator::look_around() {
                   .is_gathering = outlook_.gathering,
                   .is_behind = deeds_->is_any_returning(),
                   .is_reviving = deeds_->is_any_reviving(),
-                  .is_all_noted = [this] { return is_all_noted(); },
-                  .with_void_notes = deeds_->with_void_notes()});
+                  .is_all_noted = [this] { return is_all_noted(); }});
   outlook_.registry_lost = tenure_.unanswered_for() > registry_lost_after + census.pace.slack;
   std::string trouble = outlook_.registry_lost ? no_quorum : disks_->trouble();
   if (trouble.empty()) trouble = nodes_->trouble();

@@ -70,7 +70,8 @@ void Deeds::forget(NodeId node) {
 
 const JobRecord* Deeds::recorded(JobId id) const { return book_.was_dropped(id) ? nullptr : book_.find(id); }
 
-// Notes of the job's deletion that are dated before this are void. See store::Stamp::affirmed.
+// Notes of the job's deletion that ended an earlier affirmation, or none, are void. See
+// store::Stamp::affirmed.
 std::uint64_t Deeds::affirmed(JobId id) const {
   const JobRecord* record = recorded(id);
   if (record != nullptr && record->status.state == JobState::deleted) return 0;
@@ -78,17 +79,6 @@ std::uint64_t Deeds::affirmed(JobId id) const {
   for (const auto& [node, filed] : jobs_.at(id).filed)
     if (filed.stamp.rank != Rank::deleted) serial = std::max(serial, filed.stamp.affirmed);
   return serial;
-}
-
-std::set<NodeId> Deeds::with_void_notes() const {
-  std::set<NodeId> nodes;
-  for (const JobId id : noted_) {
-    if (recorded(id) == nullptr && !returning_.contains(id)) continue;
-    const std::uint64_t serial = affirmed(id);
-    for (const auto& [node, filed] : jobs_.at(id).filed)
-      if (is_void(filed, serial)) nodes.insert(node);
-  }
-  return nodes;
 }
 
 // A deletion counts even if the node that told of it has gone since.

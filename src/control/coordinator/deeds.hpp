@@ -54,9 +54,6 @@ class Deeds {
   bool is_superseded(JobId id) const;
   // Whether enough deeds have the record as it is now, with what a restore has added.
   bool is_revised(JobId id) const;
-  // Those that note the deletion of a job that was restored since. They get no newer disk list until they
-  // have taken that back, since the list dates their notes.
-  std::set<NodeId> with_void_notes() const;
 
  private:
   struct Sent {

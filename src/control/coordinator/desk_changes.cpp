@@ -49,8 +49,12 @@ void Desk::take_backed_up(const Ticket& ticket, const ask::Submit& submission) {
                            ticket.came_at - gathered_at_ < gathering_awaited_for;
     return reply(ticket, not_now("the nodes are still telling which jobs they hold"), true, advancing);
   }
-  if (*copy != nullptr)
-    return wait(ticket, ask::Submit{.job = (*copy)->status.id, .backed_up = submission.backed_up});
+  if (*copy != nullptr) {
+    const ask::Submit found{.job = (*copy)->status.id, .backed_up = submission.backed_up};
+    return book_.affirm(found.job, *found.backed_up, submission.job, [this, ticket, found](Result<> written) {
+      written ? wait(ticket, found) : reply(ticket, written.error());
+    });
+  }
   if (!outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
   book_.submit(submission, nodes_.census(), [this, ticket, id = submission.job](const Result<>& written) {
     reply(ticket, written ? Answer(JobStatus{.id = id}) : written.error());
@@ -60,9 +64,7 @@ void Desk::take_backed_up(const Ticket& ticket, const ask::Submit& submission) {
 // The copy that a restore has found is confirmed only once etcd and its deeds say so. Then every id of the
 // back-up leads to it, and no earlier deletion can end it.
 std::optional<Answer> Desk::judge_copy(const ask::Submit& found, Duration waited) {
-  if (disks_.is_written() && book_.affirm(found.job, *found.backed_up, disks_.serial()) &&
-      deeds_.is_revised(found.job))
-    return JobStatus{.id = found.job};
+  if (deeds_.is_revised(found.job)) return JobStatus{.id = found.job};
   if (waited < fresh_for) return std::nullopt;
   return not_now(outlook_.trouble.empty() ? "the job's record is not yet on two nodes' disks"
                                           : outlook_.trouble);

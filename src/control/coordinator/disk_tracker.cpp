@@ -195,7 +195,7 @@ void DiskTracker::review(const Signs& signs) {
                                                                                 : Knowledge::unbegun;
   if (before < Knowledge::restoring && knows_jobs())
     platform_.log.info("all {} listed disks have reported", record_.list.disks.size());
-  if (knows_jobs() && is_written()) spread(signs);
+  if (knows_jobs() && is_written()) spread();
   if (knowledge_ == Knowledge::awaiting && !is_fetching_) summon();
   tick();
 }
@@ -286,15 +286,13 @@ void DiskTracker::issue() {
 }
 
 // Only once the registry has it, so a disk with a later one shows that the registry has gone back.
-void DiskTracker::spread(const Signs& signs) {
+void DiskTracker::spread() {
   const Census census = nodes_.census();
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < census.nodes.size(); ++node) {
     const store::ListState& state = census.nodes[node].status.disk.list;
     if (!census.view.alive(node) || !state.is_read || state.version.serial >= record_.list.version.serial ||
         census.now < sent_until_[node])
-      continue;
-    if ((state.has_jobs && !census.nodes[node].has_told_notes) || signs.with_void_notes.contains(node))
       continue;
     sent_until_[node] = census.now + asked_again_after + census.pace.patience();
     nodes.push_back(node);

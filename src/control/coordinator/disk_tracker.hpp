@@ -26,7 +26,6 @@ class DiskTracker {
     bool is_behind = false;              // a living node has a job, or an end, that the registry lacks
     bool is_reviving = false;            // and no note that could be read deletes that job
     std::function<bool()> is_all_noted;  // safely, on living disks that are listed
-    std::set<NodeId> with_void_notes;    // see Deeds
   };
 
   // `nodes_moved` is for data folders of 0.13.0 and before, which have no list.
@@ -87,7 +86,7 @@ class DiskTracker {
   void summon();
   bool amend(const Survey& found, const Signs& signs);
   void issue();
-  void spread(const Signs& signs);
+  void spread();
 
   platform::Platform platform_;
   Tenure& tenure_;

@@ -413,14 +413,22 @@ void JobBook::stop(const JobStatus& status, DiskSet uncounted, Done done) {
   write(record, {}, std::move(done));
 }
 
-bool JobBook::affirm(JobId id, const JobStatus& backed_up, std::uint64_t list_serial) {
+// The value is a time in milliseconds, so that it exceeds any that the registry has lost. Its low bits are
+// those of `restore_id`, so that a client's retries wait for one revision of the deeds, and do not each make
+// another.
+void JobBook::affirm(JobId id, const JobStatus& backed_up, JobId restore_id, Done done) {
+  constexpr int tag_bits = 20;
+  constexpr std::uint64_t tag_mask = (1U << tag_bits) - 1;
   JobRecord record = *find(id);
   std::vector<JobId> ids = ids_so_far(record.status, backed_up);
-  if (ids.size() == record.status.former_ids.size() && record.affirmed >= list_serial) return true;
+  const bool is_retry = record.affirmed > 0 && ((record.affirmed ^ restore_id) & tag_mask) == 0;
+  if (is_retry && ids.size() == record.status.former_ids.size()) return done({});
   record.status.former_ids = std::move(ids);
-  record.affirmed = std::max(record.affirmed, list_serial);
-  write(record, {}, [](Result<>) {});
-  return false;
+  const auto now_ms =
+      static_cast<std::uint64_t>(std::clamp(platform_.clock.calendar_seconds(), 0.0, 1e10) * 1000);
+  record.affirmed =
+      (std::max((record.affirmed >> tag_bits) + 1, now_ms) << tag_bits) | (restore_id & tag_mask);
+  write(record, {}, std::move(done));
 }
 
 void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done) {

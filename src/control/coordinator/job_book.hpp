@@ -47,9 +47,9 @@ class JobBook {
   void stop(const JobStatus& status, DiskSet uncounted, Done done);
   // With the outcomes, if it is done. Any job can be deleted, even one that the registry lacks.
   void end(const JobStatus& status, Done done, const Bytes& outcomes = {});
-  // A restore has found this job to be a copy of `backed_up`. Records that one's ids, and `list_serial` as in
-  // store::Stamp::affirmed. Returns whether the registry has both already.
-  bool affirm(JobId id, const JobStatus& backed_up, std::uint64_t list_serial);
+  // A restore has found this job to be a copy of `backed_up`. Records that one's ids, and raises
+  // store::Stamp::affirmed, once for each `restore_id`.
+  void affirm(JobId id, const JobStatus& backed_up, JobId restore_id, Done done);
   // Writes what nodes have kept. The definition may be null if the registry has the job.
   void restore(const KeptRecord& kept, SharedBytes definition, Done done);
 

@@ -82,6 +82,70 @@ TEST(Histories, AForgottenDisksNoteSparesAJobThatARestoreHasFound) {
   }
 }
 
+TEST(Histories, ANoteThatIsReadLateSparesAJobThatARestoreHasFound) {
+  Cluster cluster(5);
+  const JobStatus done = revive_by_forgetting(cluster);
+  ASSERT_EQ(restore(cluster, 2, done), 1U);
+  cluster.nodes[3].machine->drive.bad_sectors[store::burials_name] = 0;
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  cluster.nodes[3].machine->drive.bad_sectors.clear();
+  cluster.world.run_for(20s);
+  expect_done(cluster, 1, *done.digest);
+  EXPECT_TRUE(cluster.nodes[3].store->buried().empty());
+}
+
+TEST(Histories, ANoteThatDamageBringsBackSparesAJobThatARestoreHasFound) {
+  Cluster cluster(5);
+  const JobStatus done = revive_by_forgetting(cluster);
+  ASSERT_EQ(restore(cluster, 2, done), 1U);
+  start_the_stopped(cluster);
+  cluster.world.run_for(20s);
+  sim::Drive::Files files = cluster.nodes[3].machine->drive.files();
+  Bytes& notes = files.at(store::burials_name).bytes;
+  ASSERT_EQ(notes.size(), 2 * store::burial_bytes);
+  std::fill(notes.end() - 10, notes.end(), std::byte{'?'});
+  cluster.nodes[3].machine->drive.replace_with(files);
+  cluster.world.run_for(20s);
+  expect_done(cluster, 1, *done.digest);
+  EXPECT_TRUE(cluster.nodes[3].store->buried().empty());
+}
+
+TEST(Histories, NotesOfNodesThatWereOnlyAwaySpareAJobThatARestoreHasFound) {
+  Cluster cluster(5);
+  const job::Digest digest = finish(cluster, 1);
+  cluster.world.run_for(10s);
+  const JobStatus done = cluster.status(1);
+  // In the second round, the deletion is of a job that a restore had confirmed.
+  for (const JobId drawn : {2, 3}) {
+    const Backup before = cluster.world.registry.backup();
+    for (const std::size_t node : {0, 1, 2}) cluster.nodes[node].machine->kill();
+    ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+    start_with_registry(cluster, before, {0, 1, 2});
+    cluster.world.run_for(10s);
+    ASSERT_EQ(restore(cluster, drawn, done), 1U);
+    start_the_stopped(cluster);
+    cluster.world.run_for(20s);
+    expect_done(cluster, 1, digest);
+  }
+}
+
+TEST(Histories, ADeletionAfterARestoreOutlastsAnEtcdThatGoesBack) {
+  for (const bool is_from_before_restore : {false, true}) {
+    Cluster cluster(5);
+    finish(cluster, 1);
+    cluster.world.run_for(10s);
+    Backup before = cluster.world.registry.backup();
+    ASSERT_EQ(restore(cluster, 2, cluster.status(1)), 1U);
+    if (!is_from_before_restore) before = cluster.world.registry.backup();
+    for (const std::size_t node : {0, 1, 2}) cluster.nodes[node].machine->kill();
+    ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+    start_with_registry(cluster, before, {0, 1, 2, 3, 4});
+    cluster.world.run_for(10s);
+    EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  }
+}
+
 TEST(Histories, AForgottenDisksNoteStillEndsAJobThatNoRestoreHasFound) {
   Cluster cluster(5);
   revive_by_forgetting(cluster);
