@@ -18,7 +18,8 @@ The question has one file of each folder, and at most 256. A file is the same if
 
 Safety does not rest on the answer. Without checksums a node reads only a file with the inode and ctime that `submit` saw. So a node that was silent, or came later, leaves the reading to others, or pauses the job.
 That deleted the rules for early copies, swapped links and folders, first copies, and shared editions. Concurrent jobs on a network file system share slabs again.
-FUSE, CIFS and FAT may renumber inodes, so there the ctime alone counts.
+FUSE, CIFS and FAT may renumber inodes, so there the ctime alone counts. Where that may be the mtime, `submit` takes checksums (mirror-03).
+It does so too if no node has the original, or one lacks a file that lies on a local disk (mirror-01).
 
 The checksums are added after the fingerprint, which therefore does not depend on the cluster. `reference` and `describe` take none beyond 256 MiB.
 
@@ -35,4 +36,4 @@ That checksums make the time of `submit` needless. An existing test edits a byte
 
 ## Left
 
-A cloned machine that joins after `submit` has the original's inodes and ctimes, and passes for it. Real network file systems were not tried.
+A cloned machine that joins after `submit` passes for the original only if it has its host name and machine id too, since that is what a reboot looks like (mirror-07). A job cannot gain checksums later (mirror-02). Real network file systems were not tried.

@@ -1,5 +1,7 @@
 #include "control/file_matcher.hpp"
 
+#include "platform/file_marks.hpp"
+
 namespace tidewright::control {
 
 void FileMatcher::answer(ask::SameFiles question, const std::function<void(Answer)>& reply) {
@@ -10,9 +12,16 @@ void FileMatcher::answer(ask::SameFiles question, const std::function<void(Answe
   const auto answer = std::make_shared<Answer>(Accepted{});
   platform_.background.run(
       [&objects = platform_.objects, files = std::move(question.files), answer] {
-        for (const auto& [path, identity] : files)
-          if (const std::uint64_t own = objects.identity_of(path); own != 0 && own != identity)
-            *answer = Error{Error::Kind::bad_input, path + " is a copy"};
+        for (const auto& [path, identity] : files) {
+          const std::uint64_t own = objects.identity_of(path);
+          // Only a copy can bring a file on another machine's disk here. A shared one may yet be mounted.
+          if (own == 0 ? !platform::Volume::in(identity).is_shared()
+                       : !platform::is_same_file(own, identity)) {
+            *answer = Error{Error::Kind::bad_input, path + " is a copy, or needs one"};
+            return;
+          }
+          if (own == 0) *answer = Error{Error::Kind::unavailable, path + " is not there"};
+        }
       },
       [this, answer, reply] {
         --outstanding_;

@@ -11,6 +11,7 @@
 #include "dataset/parallel.hpp"
 #include "dataset/zarr/pin.hpp"
 #include "platform/checksums.hpp"
+#include "platform/file_marks.hpp"
 #include "platform/sample.hpp"
 
 namespace tidewright::dataset {
@@ -166,7 +167,15 @@ Result<> pin_files(platform::Objects& objects, const Request& request, std::int6
   for (Object* object : all) {
     const auto [known, is_new] = by_folder.try_emplace(object->path.substr(0, object->path.rfind('/')));
     if (is_new) known->second = objects.sight(object->path);
-    if (known->second) object->sighting = {began, known->second->file_system};
+    if (!known->second) continue;
+    // The files of a folder may be links to several disks, and a node holds each to its own.
+    const platform::Volume disk = platform::disk_of_sighting(known->second->file_system);
+    if (!is_new && !disk.is_shared() && !object->checksums &&
+        disk != platform::Volume::in(objects.identity_of(object->path))) {
+      object->sighting = {began, objects.sight(object->path).value_or(platform::Sighting()).file_system};
+    } else {
+      object->sighting = {began, known->second->file_system};
+    }
   }
   for (field::File& file : files.files)
     if (!file.joined.empty()) file.object.sighting = file.joined.front().sighting;

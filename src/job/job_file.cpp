@@ -173,8 +173,10 @@ void read_files(const Section& field, const Section& time, std::optional<field::
   dataset::Described described = describe_files(field, format, std::move(request));
   job.field = std::move(described.field);
   read_flux_keys(field, job.field);
-  // Those whose names do not fit are still known by their series: see input_at().
-  for (std::size_t bytes = 0; std::string & path : described.passed_over)
+  // Those whose names do not fit are still known by their series: see input_at(). The times of all
+  // files share their room.
+  for (std::size_t bytes = job.field.times.size() * sizeof(double);
+       std::string & path : described.passed_over)
     if (!platform::is_url(path) && (bytes += path.size()) <= 3 * MiB) job.inputs.push_back(std::move(path));
   if (field.has("members") && field.whole("members", 1, members_max) != job.field.members) {
     field.refuse("members",

@@ -359,13 +359,31 @@ struct Run {
   Excuse excuse;
 };
 
+field::BrickShape shape_on_a_cluster(const job::Submission& given) {
+  job::Job job = given.job;
+  job.seeding.filled_cells = find_filled_cells(given);
+  return job::choose_bricks(job, {.nodes = 2, .threads = 2});
+}
+
+// Bricks that are cut down for a few particles could miss refused values that fail the job on a cluster. So
+// such particles take the cluster's bricks, unless those are the smaller.
+field::BrickShape shape_for(const job::Submission& given, std::uint64_t particles) {
+  const job::Job& job = given.job;
+  const field::BrickShape own = local_shape(job.field, job.timeline.dt, particles);
+  if (job.field.flow != field::Flow::files ||
+      own.cells == local_shape(job.field, job.timeline.dt, UINT64_MAX).cells)
+    return own;
+  const field::BrickShape theirs = shape_on_a_cluster(given);
+  return std::ranges::equal(own.cells, theirs.cells, std::greater_equal()) ? own : theirs;
+}
+
 Result<> trace_range(const Run& run, job::TrajectoryRange range, const job::TrackSink& sink) {
   const job::Submission& given = run.given;
   TW_CHECK(range.first <= range.end && range.end <= given.job.trajectories());
   const auto job = std::make_shared<job::Job>(given.job);
   const std::uint64_t together =
       std::min({range.size(), job->seeding.count, cohort_size(*job, run.effort.threads)});
-  job->plan = {.bricks = run.shape ? *run.shape : local_shape(job->field, job->timeline.dt, together),
+  job->plan = {.bricks = run.shape ? *run.shape : shape_for(given, together),
                .shard_size = 1,
                .leg_steps = job->timeline.steps};
   const Result<std::shared_ptr<const Program>> program =
@@ -413,10 +431,7 @@ Result<> trace_range(const Run& run, job::TrajectoryRange range, const job::Trac
 // ours. So a refusal stands only if a run on those meets one too. That run keeps no results.
 Result<> try_as_a_cluster(const job::Submission& given, Pace pace, unsigned threads,
                           job::TrajectoryRange range) {
-  job::Job job = given.job;
-  job.seeding.filled_cells = find_filled_cells(given);
-  const field::BrickShape shape = job::choose_bricks(job, {.nodes = 2, .threads = 2});
-  return trace_range({given, pace, nullptr, {threads}, shape, {}}, range,
+  return trace_range({given, pace, nullptr, {threads}, shape_on_a_cluster(given), {}}, range,
                      [](const auto&) { return Result<>(); });
 }
 

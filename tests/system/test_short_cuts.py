@@ -188,3 +188,34 @@ def test_so_it_has_for_a_crowd_with_a_physics_of_its_own(tmp_path, pace):
 def test_nor_does_the_verdict_depend_on_the_bricks(cluster, tmp_path):
     reference = Reference(job := job_with_marker(tmp_path, 158))
     assert cluster.wait(cluster.submit(job, "--set=tuning.brick=[360, 160, 1]"))["digest"] == reference.digest
+
+
+def test_nor_on_how_few_the_particles_are(cluster, tmp_path):
+    axes = {
+        "time": ("time", np.arange(7) / 2, {"units": "hours since 2020-01-01"}),
+        "height": ("height", np.arange(12) * 500.0, {"units": "m", "standard_name": "height", "positive": "up"}),
+        "lat": ("lat", np.arange(-80.0, 81), {"units": "degrees_north"}),
+        "lon": ("lon", np.arange(360.0), {"units": "degrees_east"}),
+    }
+    values = {name: np.full((7, 12, 161, 360), 3, "f4") for name in "uv"}
+    values["u"][3, 3, 97:99, 127:129] = -999
+    winds = xarray.Dataset({name: (list(axes), each, {"units": "m/s"}) for name, each in values.items()}, axes)
+    winds.to_netcdf(tmp_path / "w.nc", encoding={name: {"chunksizes": (1, 1, 40, 60)} for name in "uv"})
+    job = job_for(tmp_path, "w.nc", (5.5, 0.5, 600))
+    assert "-999" in cluster("wait", cluster.submit(job), expect=1).stderr
+    assert "-999" in tidewright("reference", job, expect=1).stderr
+
+
+@pytest.mark.parametrize(
+    "each", [500, pytest.param(600, marks=pytest.mark.xfail(strict=True, reason="mirror-04: the job has every time"))]
+)
+def test_the_names_of_an_archive_leave_room_for_its_times(cluster, tmp_path, each):
+    (folder := tmp_path / ("a" * 250) / ("b" * 250)).mkdir(parents=True)
+    marks = np.arange(each) + 0.25
+    flat(hours=marks, points=2).to_netcdf(tmp_path / "model.nc", format="NETCDF3_64BIT")
+    model = (tmp_path / "model.nc").read_bytes()
+    for nth in range(1480):
+        hours = (np.arange(each) + each * nth).astype(">f8").tobytes()
+        (folder / f"{nth}.nc").write_bytes(model.replace(marks.astype(">f8").tobytes(), hours))
+    reference = Reference(job_for(tmp_path, f"{folder}/0.nc", (0, 0, 0)))
+    assert cluster.wait(cluster.submit(job_for(tmp_path, f"{folder}/*.nc", (0, 0, 0))))["digest"] == reference.digest

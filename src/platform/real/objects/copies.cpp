@@ -1,6 +1,7 @@
 #include "platform/real/objects/copies.hpp"
 
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <xxhash.h>
 
@@ -8,7 +9,10 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <tuple>
 #include <utility>
+
+#include "platform/file_marks.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -24,24 +28,41 @@ constexpr std::array<std::uint32_t, 6> network_types{0x6969,     0x0bd00bd0, 0x4
 constexpr std::array<std::uint32_t, 6> forgetful_types{0x65735546, 0xff534d42, 0xfe534d42,
                                                        0x01021997, 0x4d44,     0x2011bab0};
 
-// The upper half of a file system's number is that of its machine, or 0 on the network.
-constexpr std::uint64_t machine_mask = ~std::uint64_t{UINT32_MAX};
+constexpr std::uint32_t overlay_type = 0x794c7630;
+// Btrfs, ZFS, bcachefs, tmpfs and overlays belong to one machine, though they name no block device.
+constexpr std::array<std::uint32_t, 5> deviceless_local_types{0x9123683e, 0x2fc12fc1, 0xca451a4e, 0x01021994,
+                                                              overlay_type};
 
-std::string boot_id() {
+std::uint64_t hash_of(const std::string& text) { return XXH3_64bits(text.data(), text.size()); }
+
+std::string first_word_of(const char* path) {
   std::string text;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  std::ifstream(path) >> text;
   return text;
 }
 
-// Containers count as machines, since they may have different folders under one name. 0 if it is unknown.
-std::uint64_t this_machine() {
+Volume disk_here(dev_t device) {
+  static const auto host = static_cast<std::uint16_t>(
+      hash_of(first_word_of("/proc/sys/kernel/hostname") + first_word_of("/etc/machine-id")));
+  static const auto boot =
+      static_cast<std::uint16_t>(hash_of(first_word_of("/proc/sys/kernel/random/boot_id")) % UINT16_MAX + 1);
+  return {host, boot, static_cast<std::uint16_t>(device % 4093 + 1)};
+}
+
+Volume disk_of(std::uint32_t type, dev_t device) {
+  if (std::ranges::count(network_types, type) > 0) return {};
+  if (major(device) == 0 && std::ranges::count(deviceless_local_types, type) == 0) return {};
+  Volume disk = disk_here(device);
+  if (type == overlay_type) disk.device = 0;
+  return disk;
+}
+
+// Containers may have different folders under one name. 0 if it is unknown.
+std::uint64_t this_container() {
   static const std::uint64_t number = []() -> std::uint64_t {
-    std::string text = boot_id();
     std::error_code error;
     const fs::path mounts = fs::read_symlink("/proc/self/ns/mnt", error);
-    if (text.empty() || error) return 0;
-    text += mounts;
-    return XXH3_64bits(text.data(), text.size()) & machine_mask;
+    return error ? 0 : hash_of(first_word_of("/proc/sys/kernel/random/boot_id") + mounts.string());
   }();
   return number;
 }
@@ -58,9 +79,10 @@ std::uint64_t file_system_of(const std::string& path) {
   std::error_code error;
   fs::path folder = fs::canonical(path, error);
   const std::uint32_t type = error ? 0 : type_of_file_system(folder);
-  if (type == 0) return 0;
+  struct stat file {};
+  if (type == 0 || ::stat(folder.c_str(), &file) != 0) return 0;
   const bool is_network = std::ranges::count(network_types, type) > 0;
-  if ((!is_network && this_machine() == 0) || std::ranges::count(forgetful_types, type) > 0) return 0;
+  if ((!is_network && this_container() == 0) || std::ranges::count(forgetful_types, type) > 0) return 0;
 
   struct statx root {};
   struct statx next {};
@@ -75,8 +97,23 @@ std::uint64_t file_system_of(const std::string& path) {
     if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || !folder.has_relative_path()) break;
   }
   // Many servers have a root with the same inode, so there the next folder on the way counts too.
-  const std::uint64_t marks[] = {type, root.stx_ino, is_network ? next.stx_ino : root.stx_dev_minor};
-  return (is_network ? 0 : this_machine()) | (XXH3_64bits(marks, sizeof marks) & ~machine_mask) | 1;
+  const std::uint64_t marks[] = {type, root.stx_ino, is_network ? next.stx_ino : root.stx_dev_minor,
+                                 is_network ? 0 : this_container()};
+  return disk_of(type, file.st_dev)
+      .mark_with((XXH3_64bits(marks, sizeof marks) & ~sighting_tag_mask) | sighting_tag);
+}
+
+bool is_on_sighted_disk(const std::string& path, const struct stat& status, std::uint64_t file_system) {
+  const Volume sighted = disk_of_sighting(file_system);
+  if (sighted.may_be(disk_here(status.st_dev)) ||
+      sighted.may_be(disk_of(type_of_file_system(path), status.st_dev)))
+    return true;
+  // A Zarr store is sighted by its folder, and its arrays may be linked from other disks of that machine.
+  for (fs::path folder = fs::path(path).parent_path(); folder.has_relative_path();
+       folder = folder.parent_path())
+    if (struct stat above{}; ::stat(folder.c_str(), &above) == 0 && sighted.may_be(disk_here(above.st_dev)))
+      return true;
+  return false;
 }
 
 bool keeps_inodes(const std::string& path) {
@@ -94,11 +131,11 @@ std::uint64_t identity_of_file(const std::string& path) {
   if (::stat(path.c_str(), &status) != 0) return 0;
   const std::uint32_t type = type_of_file_system(path);
   const bool is_forgetful = std::ranges::count(forgetful_types, type) > 0;
-  // Cloned disks have equal inodes and ctimes, so a file on a local disk is known by its machine and disk
-  // too.
-  const bool is_local = !is_forgetful && std::ranges::count(network_types, type) == 0;
-  const std::string disk = is_local ? boot_id() + std::to_string(status.st_dev) : "";
-  return XXH3_64bits_withSeed(disk.data(), disk.size(), edition_of(status, !is_forgetful)) | 1;
+  // Many of those give the mtime as the ctime, and a copy keeps that.
+  if (is_forgetful && std::tie(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) <=
+                          std::tie(status.st_mtim.tv_sec, status.st_mtim.tv_nsec))
+    return unknown_identity;
+  return disk_of(type, status.st_dev).mark_with(edition_of(status, !is_forgetful) | 1);
 }
 
 bool is_touched_since(const struct stat& status, std::int64_t time) {

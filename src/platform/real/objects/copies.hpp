@@ -1,7 +1,7 @@
 // Tells the very file that `submit` saw from a copy of it, and from what it has since become.
 //
 // Only checksums vouch for a copy's bytes. Without them a node reads a file only while it has the inode and
-// ctime that `submit` saw, which no copy or edit can keep.
+// ctime that `submit` saw, which no copy or edit can keep. A cloned disk can: see platform/file_marks.hpp.
 #pragma once
 
 #include <sys/stat.h>
@@ -15,6 +15,9 @@ namespace tidewright::platform {
 // Equal for paths on one network file system, from any machine, and for paths on one mount of one machine.
 // 0 if it is unknown, or if its inodes may change by themselves.
 std::uint64_t file_system_of(const std::string& path);
+
+// False if the file lies on another disk than the one for which file_system_of() gave that number.
+bool is_on_sighted_disk(const std::string& path, const struct stat& status, std::uint64_t file_system);
 
 // False on the file systems whose inodes may change by themselves. There a file is known by its ctime alone.
 bool keeps_inodes(const std::string& path);

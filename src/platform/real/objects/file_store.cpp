@@ -44,6 +44,14 @@ auto unreadable(const std::string& path, int error = errno) {
   return unavailable(fmt::format("{} cannot be read: {}", path, std::generic_category().message(error)));
 }
 
+auto not_the_original(const std::string& path) {
+  return unavailable(fmt::format(
+      "{} cannot be read: it, or a chunk beside it, has changed since the job was submitted, or is a copy on "
+      "a node that `submit` did not meet (its disk, inode or ctime differs); put the old one back, or submit "
+      R"(again, with [field] pin = "bytes" if more nodes with copies may come)",
+      path));
+}
+
 // The name that a part of a pattern stands for, unless it has a wildcard.
 std::optional<std::string> plain_name(std::string_view part) {
   std::string name;
@@ -166,6 +174,13 @@ Result<std::uint32_t> FileStore::check(const Object& pinned, int descriptor) {
         "{} has changed since the job was submitted (its {} differs); submit again once the files are final",
         pinned.path, found.bytes == pinned.bytes ? "modification time" : "size"));
   }
+  if (found.edition == pinned.edition && pinned.sighting && !pinned.checksums) {
+    const auto check_disk = [&]() -> Result<> {
+      if (is_on_sighted_disk(pinned.path, status, pinned.sighting->file_system)) return {};
+      return not_the_original(pinned.path);
+    };
+    TW_TRY(editions_.check(pinned, found.edition ^ static_cast<std::uint32_t>(status.st_dev), check_disk));
+  }
   if (found.edition == pinned.edition || (!pinned.sample && !pinned.sighting)) return found.edition;
   if (edition_of(status, false) == pinned.edition) return pinned.edition;  // see keeps_inodes()
 
@@ -200,10 +215,7 @@ Result<> FileStore::check_history(const Object& pinned, const struct stat& statu
         R"(pin = "bytes" if that may happen again)",
         pinned.path));
   // This can be undone, or holds for this machine alone.
-  return unavailable(fmt::format(
-      "{} cannot be read: it, or a chunk beside it, has changed since the job was submitted, or is a copy on "
-      "a node that `submit` did not meet (its inode or ctime differs); put the old one back, or submit again",
-      pinned.path));
+  return not_the_original(pinned.path);
 }
 
 }  // namespace tidewright::platform
