@@ -6,35 +6,46 @@ from pathlib import Path
 import pytest
 from harness import ROOT, tidewright, write_job
 
+# This is inside clang's closed set, so only what a case adds can take it outside.
 PHYSICS = """
-#include <algorithm>
-#include <complex>
-#include <numeric>
-#include <random>
-#include <string>
-#include <vector>
 #include <tidewright/physics.hpp>
+{header}
 namespace tw = tidewright;
-struct State {{ double a = 0.3, b = 0.7, cells[4] = {{}}, rows[2][2] = {{}}; int n = 0; unsigned long word = 1; }};
-inline double next(State& s) {{ return (s.word = s.word * 6364136223846793005u + 1) >> 11; }}
-inline double apart(double x, double y) {{ return x - 2 * y; }}
 {outside}
 struct P {{
-  using State = ::State;
+  struct State {{ double a = 0.3, b = 0.7; {state} }};
   {members}
-  void seed(tw::Particle<State>& p, tw::Random& r) const {{ p.state.a = apart(r.uniform(), r.uniform()); }}
+  void seed(tw::Particle<State>& p, tw::Random& r) const {{ p.state.a = r.uniform() - 2 * r.uniform(); }}
   void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& r) const {{
     tw::rk4(p, field, dt);
     State& s = p.state;
     {step}
   }}
   void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {{
-    const State& s = p.state;
-    out.position(p), out("a", s.a), out("b", s.b), out("cell", s.cells[1]), out("row", s.rows[1][1]);
+    out.position(p), out("a", p.state.a), out("b", p.state.b);
+    {record}
   }}
+  {helpers}
 }};
 TIDEWRIGHT_PHYSICS(P)
 """
+# What a case gets if it has these words. Helpers follow the step, so that the grammar reads the step first.
+NEEDS = {
+    "apart(": {"helpers": "static double apart(double x, double y) { return x - 2 * y; }"},
+    "next(": {
+        "state": "unsigned long word = 1;",
+        "helpers": "static double next(State& s) { return (s.word = s.word * 6364136223846793005u + 1) >> 11; }",
+    },
+    "&s.word": {"state": "unsigned long word = 1;"},
+    "s.n": {"state": "int n = 0;"},
+    "s.cells": {"state": "double cells[4] = {};", "record": 'out("cell", p.state.cells[1]);'},
+    "s.rows": {"state": "double rows[2][2] = {};", "record": 'out("row", p.state.rows[1][1]);'},
+    "std::complex": {"header": "#include <complex>"},
+    "std::mt19937": {"header": "#include <random>"},
+    "std::vector": {"header": "#include <vector>"},
+    "std::clamp": {"header": "#include <algorithm>"},
+    "std::accumulate": {"header": "#include <numeric>"},
+}
 TABLE = "constexpr double table[3] = {1, 2, 4};"
 KINDS = "struct Kind : Base { float rate; }; std::vector<Kind> kinds{3}; P() { kinds[1].rate = 0.5; }"
 
@@ -54,16 +65,16 @@ CASES: dict[str, tuple[str, dict[str, str]]] = {
     "a default argument": (
         "s.a = f(&r);",
         {
-            "outside": "double f(tw::Random* r) { struct L { tw::Random* r; double x = apart(r->uniform(), r->uniform()); }; return L{r}.x; }"
+            "outside": "double f(tw::Random* r) { struct L { tw::Random* r; double x = std::atan2(r->uniform(), r->uniform()); }; return L{r}.x; }"
         },
     ),
     "a constructor": (
         "s.a = Kick(r).x;",
-        {"outside": "struct Kick { double x; Kick(tw::Random& r) : x(apart(r.uniform(), r.uniform())) {} };"},
+        {"outside": "struct Kick { double x; Kick(tw::Random& r) : x(std::atan2(r.uniform(), r.uniform())) {} };"},
     ),
     "a destructor": (
-        "{ Late late{r, s}; }",
-        {"outside": "struct Late { tw::Random& r; State& s; ~Late() { s.a = apart(r.uniform(), r.uniform()); } };"},
+        "{ Late late{r, s.a}; }",
+        {"outside": "struct Late { tw::Random& r; double& a; ~Late() { a = std::atan2(r.uniform(), r.uniform()); } };"},
     ),
     "a distribution": ("std::mt19937_64 e(r.bits()); s.a = std::student_t_distribution<>(3)(e);", {}),
     "a virtual call": (
@@ -124,7 +135,6 @@ CASES: dict[str, tuple[str, dict[str, str]]] = {
             "members": KINDS,
         },
     ),
-    "draws in braces": ("p.position = field.moved(p.position, {1e-3 * r.normal(), 1e-3 * r.normal(), 0});", {}),
     "draws of its own in turn": (
         "s.a += rate * next(s); s.b = ++s.n * p.position[0];",
         {"members": "double rate = 3;"},
@@ -161,7 +171,11 @@ CASES: dict[str, tuple[str, dict[str, str]]] = {
 
 
 def job_for(folder: Path, step: str, outside: str = "", members: str = "") -> Path:
-    code = PHYSICS.format(step=step, outside=outside, members=members)
+    parts = {
+        part: "\n".join(need.get(part, "") for words, need in NEEDS.items() if words in step + members)
+        for part in ("header", "state", "record", "helpers")
+    }
+    code = PHYSICS.format(step=step, outside=outside, members=members, **parts)
     return write_job(folder, code=code, time={"end": 0.1, "record_every": 0.05}, particles={"count": 70})
 
 
@@ -172,6 +186,21 @@ def test_a_step_has_the_bits_of_gcc(tmp_path: Path, name: str) -> None:
     fast = tidewright("reference", "--fast", job)
     assert fast.stdout == tidewright("reference", job).stdout
     assert "clang takes only simple files" in fast.stderr
+    assert "which begin with" not in fast.stderr
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "s.a = -r.uniform() + s.b;",
+        "p.position = field.moved(p.position, {1e-3 * r.normal(), 1e-3 * r.normal(), 0});",
+    ],
+)
+def test_a_simple_step_in_the_same_file_gets_clang(tmp_path: Path, step: str) -> None:
+    job = job_for(tmp_path, step)
+    fast = tidewright("reference", "--fast", job)
+    assert fast.stdout == tidewright("reference", job).stdout
+    assert "not vectorised" not in fast.stderr
 
 
 @pytest.mark.parametrize(

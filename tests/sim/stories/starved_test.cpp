@@ -76,7 +76,7 @@ bool expect_two_slow_machines_to_carry_on(Duration starved_from) {
   scenario.costs.step_ns /= 2;
   scenario.extra_time = 10min;
   bool are_alone = false, stay_slow = true;
-  std::set<std::int64_t> seconds_with_visits;  // while both are slow
+  std::set<std::int64_t> seconds_with_visits;  // since both were first slow
   EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
     stage.world.after(starved_from, [stage] {
       for (const NodeId node : {starved, other})
@@ -86,7 +86,7 @@ bool expect_two_slow_machines_to_carry_on(Duration starved_from) {
       if (!work.view) return;
       if (work.view->present(starved) || work.view->present(other)) {
         stay_slow &= stage.world.now() < 5s || stage.world.now() >= 25s;
-        return;
+        if (!are_alone) return;
       }
       if (!work.visits.empty()) seconds_with_visits.insert(stage.world.now() / 1s);
       if (std::exchange(are_alone, true)) return;
@@ -95,15 +95,18 @@ bool expect_two_slow_machines_to_carry_on(Duration starved_from) {
           stage.world.after(0s, [stage, node] { stage.cluster.machine(node).lose_power(); });
     };
   }));
-  for (std::int64_t second = 5; stay_slow && second < 25; ++second)
+  for (std::int64_t second = 5; second < 25; ++second)
     EXPECT_TRUE(seconds_with_visits.contains(second)) << second;
   return stay_slow;
 }
 
 TEST(Starved, MachinesCarryOnIfAllTheOthersAreLost) {
-  for (Duration from = 1s; from < 1200ms; from += 20ms)
-    if (expect_two_slow_machines_to_carry_on(from)) return;
-  FAIL() << "the two never stayed slow";
+  bool stayed_slow = false;
+  for (Duration from = 1s; from < 1200ms; from += 20ms) {
+    SCOPED_TRACE(fmt::format("starved from {} ms", from / 1ms));
+    stayed_slow |= expect_two_slow_machines_to_carry_on(from);
+  }
+  EXPECT_TRUE(stayed_slow);
 }
 
 }  // namespace

@@ -70,5 +70,21 @@ TEST(Restores, NoNoteOfAFormerIdEndsTheJob) {
   EXPECT_EQ(status.former_ids.back(), 100U);
 }
 
+TEST(Restores, KeepTheFirstFormerIdAndTheLatest999) {
+  for (const JobId last : {1000, 1001, 1005}) {
+    Cluster cluster(3);
+    JobStatus done = done_elsewhere(last);
+    for (JobId id = 1; id < last; ++id) done.former_ids.push_back(id);
+    ASSERT_EQ(restore(cluster, 2000, done), 2000U);
+    for (const JobId id : {JobId{1}, JobId{2}, last}) cluster.nodes[cluster.other(0)].store->bury(id);
+    cluster.world.run_for(10s);
+    std::vector<JobId> kept{1};
+    for (JobId id = last - 998; id <= last; ++id) kept.push_back(id);
+    const JobStatus status = cluster.status(2000);
+    EXPECT_EQ(status.state, JobState::paused);
+    EXPECT_EQ(status.former_ids, kept);
+  }
+}
+
 }  // namespace
 }  // namespace tidewright::control::losses

@@ -386,6 +386,19 @@ TEST(VanishedFiles, OfANodeThatWasForgottenHoldUpNoDrainOfItsAddress) {
   EXPECT_NE(drain(cluster, other).find("may lack chunks"), std::string::npos);
 }
 
+TEST(VanishedFiles, OfANodeThatWasForgottenHoldUpADrainWhileTheirJobIsShortOfItsMark) {
+  Cluster cluster(5);
+  const std::size_t node = stop_the_holders(cluster).begin()->first;
+  stop_the_job(cluster, JobState::cancelled);
+  cluster.ask(ask::SetService{{cluster.nodes[node].machine->address}, membership::Service::forgotten});
+  cluster.world.run_for(2s);
+  restart_on(cluster, node, {});
+  const std::string hindrance = drain(cluster, node);
+  EXPECT_NE(hindrance.find("lacks chunks"), std::string::npos) << hindrance;
+  cluster.ask(ask::Delete{1});
+  EXPECT_EQ(drain(cluster, node), "");
+}
+
 TEST(VanishedFiles, OfOneReplacedDiskHoldUpNoDrain) {
   Cluster cluster(3);
   cluster.submit(1, 6, 100);
