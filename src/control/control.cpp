@@ -179,7 +179,8 @@ class Control::Parts final : public platform::Network::Receiver {
   // Each new relay costs a connection. If several have failed, the fault is not theirs.
   Duration between_reroutes(const Pace& pace) const {
     const platform::Peer relay = platform_.network.peer(view().members[route_.relay()].address);
-    return platform::Backoff{pace.detour(), 8s, quick_reroutes}.after(reroutes_, jitter()) +
+    const Duration slowest = std::min<Duration>(80ms * view().members.size(), 8s);
+    return platform::Backoff{pace.detour(), slowest, quick_reroutes}.after(reroutes_, jitter()) +
            4 * platform_.network.round_trip(relay);
   }
 

@@ -25,7 +25,7 @@ class Election {
   // This node's side, from a coordinator that counts it in.
   void set_side(Side side, std::uint32_t nodes) {
     side_ = side;
-    if (side.reached * 2 > nodes) tries_ = 0;
+    if (side.reached * 2 > nodes && side.can_store()) tries_ = 0;
   }
   // As the registry last had it, the coordinator's side cannot store results.
   bool is_lead_without_room() const { return is_lead_without_room_; }

@@ -262,14 +262,17 @@ void Reachability::look_at(Peer peer, Entry& entry) {
   entry.awaits_search = entry.has_called || !absent_.contains(entry.address);
   if (++entry.searches == 2) teller_->set({});
   const Duration tick = patience_ / patience_ticks;
-  const Backoff searches{search_ticks_min * tick, between_searches_max, quick_searches};
+  const Backoff searches{search_ticks_min * tick, std::min(4 * patience_, between_searches_max),
+                         quick_searches};
   entry.ticks_to_search = searches.after(entry.searches, random_()) / tick + ticks_to_travel(peer);
 }
 
 // The peer that has had the fewest goes first, so that those which are gone for good starve no other.
 void Reachability::search_within_budget() {
   const Instant now = clock_.now();
-  const Backoff budget{patience_ / patience_ticks, between_searches_max, vain_searches_borne};
+  // All the nodes of a cluster then search about forty times a second, so a small one soon finds a new way.
+  const Duration slowest = std::clamp<Duration>(25ms * nodes_.size(), 250ms, between_searches_max);
+  const Backoff budget{patience_ / patience_ticks, slowest, vain_searches_borne};
   while (now >= search_due_) {
     Entry* next = nullptr;
     for (const Peer peer : watched_) {

@@ -61,7 +61,8 @@ void WriteCheck::read_first() {
       first.file, first.offset, end - first.offset, [this, first, end, count](const Result<Bytes>& bytes) {
         for (std::size_t done = 0; done < count; ++done) {
           const Check& check = checks_.front();
-          if (!bytes || !log_.files().contains(first.file)) {
+          // A file that was cut short or taken away says nothing of how the disk writes.
+          if (!bytes || bytes->size() < end - first.offset || !log_.files().contains(first.file)) {
             finish_first(Finding::unknown);
             continue;
           }

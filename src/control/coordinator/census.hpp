@@ -19,7 +19,7 @@ struct NodeFacts {
   std::uint64_t deletions_noted = 0;  // as in its report
   Duration joined_at{};               // its process did; 0 if before this coordinator's time
   EtcdRoom etcd_room;
-  bool has_told_notes = false;  // its list of disks, its deeds and its deletions
+  bool has_told_notes = false;   // its list of disks, its deeds and its deletions
   bool has_synced_list = false;  // of disks, in any version
   Steadiness steadiness;
   Duration late_for{};       // if it is slow: from the first time that it was late to the last

@@ -288,6 +288,15 @@ NodeId Nodes::relay_for(NodeId node, NodeId gatherer, Duration now) const {
   return gatherer == no_node ? node : gatherer;
 }
 
+// Nobody seeks a way round to an absent node, and one that has had no pulse cannot seek its own. So every
+// other call goes through another node, in case just the link to its gatherer is cut.
+NodeId Nodes::caller_of(NodeId node, NodeId gatherer) const {
+  const std::size_t call = lines_[node].calls;
+  const auto other = static_cast<NodeId>((node + 1 + call / 2) % lines_.size());
+  if (call % 2 == 1 && view().alive(other)) return other == self_ ? node : other;
+  return gatherer == no_node ? node : gatherer;
+}
+
 std::uint64_t Nodes::base_of(NodeId node) const {
   return epoch_of(lines_[node].version_sent) == epoch_ ? lines_[node].version_sent : 0;
 }
@@ -377,8 +386,10 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
     }
     if (call && !silent.empty()) addressed.push_back(silent[calls_ % silent.size()]);
     for (const NodeId node : addressed) {
-      const NodeId relay = relay_for(node, gatherer, now);
+      const bool is_called = call && !silent.empty() && node == addressed.back();
+      const NodeId relay = is_called ? caller_of(node, gatherer) : relay_for(node, gatherer, now);
       if (!may_pulse(node, relay, now)) continue;
+      lines_[node].calls += is_called ? 1 : 0;
       const auto [page, is_new] = page_ends.try_emplace(base_of(node));
       if (is_new) page->second = editor_.page_end(page->first);
       by_relay[{relay, page->second}].push_back(directive_for(node, cuts.without_cuts(), page->second));

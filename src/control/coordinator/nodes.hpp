@@ -103,6 +103,7 @@ class Nodes {
     std::map<JobId, Duration> definitions_sent_in;  // rounds
     Duration round{};                               // the last that it heard
     job::TimeSpent sampled;
+    std::size_t calls = 0;  // while it was silent
     PulseWindow window;
     Orders unsent;
     std::vector<CutsSent> cuts;  // of the jobs that it has started
@@ -112,6 +113,7 @@ class Nodes {
   void judge_disk(NodeId node, bool is_faulty);
   void recount();
   NodeId relay_for(NodeId node, NodeId gatherer, Duration now) const;
+  NodeId caller_of(NodeId node, NodeId gatherer) const;
   std::uint64_t base_of(NodeId node) const;
   static void note_cuts(Line& line, const Report& report);
   bool may_pulse(NodeId node, NodeId relay, Duration now);

@@ -226,6 +226,31 @@ TEST(Overload, ALoneNodeTakesNoTurnFromAFullCluster) {
   EXPECT_FALSE(has_led);
 }
 
+TEST(Overload, ANodeThatHasHadNoPulseIsCalledRoundACutLink) {
+  Scenario scenario = cluster_of(4);
+  bool is_back = false;
+  scenario.errands[0].submitted_at = 36s;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    stage.world.after(2s, [=] {
+      stage.cluster.machine(3).kill();
+      for (std::size_t node = 0; node < 3; ++node) cut_link(stage, node, 3);
+    });
+    stage.world.after(4s, [=] { stage.cluster.start(3); });
+    stage.world.after(20s, [=] {
+      stage.world.fabric.mend_all();
+      const std::size_t lead = stage.cluster.index_of(stage.onlooker.lead()).value();
+      for (std::size_t node = 0; node < 3; ++node)
+        if (node != lead) cut_link(stage, node, 3);
+    });
+    stage.world.after(35s, [&, stage] {
+      is_back = std::ranges::none_of(stage.onlooker.view().members, [](const membership::Member& member) {
+        return member.standing == membership::Standing::absent;
+      });
+    });
+  }));
+  EXPECT_TRUE(is_back);
+}
+
 TEST(Overload, LargeDefinitionsAreSentOnce) {
   constexpr int jobs = 6;
   constexpr std::size_t bytes = 3 * MiB;

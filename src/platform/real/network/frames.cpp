@@ -56,7 +56,8 @@ bool Outbox::push(Frame frame) {
   const std::size_t bytes = sizeof(FrameHeader) + frame.size();
   if (queue.bytes >= bytes_max[std::size_t(frame.kind)]) return false;
   if (*total_ >= total_bytes_wanted_max && queue.bytes > 0) return false;
-  if (*total_ + bytes > total_bytes_max && bytes > small_frame_bytes) return false;
+  const std::size_t kept_for_control = frame.kind == FrameKind(Channel::control) ? 0 : frame_bytes_max;
+  if (*total_ + bytes + kept_for_control > total_bytes_max && bytes > small_frame_bytes) return false;
   const std::scoped_lock lock(mutex_);
   queue.bytes += bytes;
   *total_ += bytes;

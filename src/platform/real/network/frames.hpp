@@ -78,8 +78,8 @@ class FrameWriter {
   std::size_t piece_ = 0, taken_ = 0;  // the head is the first
 };
 
-// The frames that wait for one peer. Each channel has its own bound, so none can crowd out another, and all
-// the outboxes of a process have one together. The loop pushes, and any thread may pop.
+// The frames that wait for one peer. Each channel has its own bound, so none can crowd out another, and the
+// outboxes that share a Total have one together. The loop pushes, and any thread may pop.
 class Outbox {
  public:
   // A channel takes frames until it holds this much.

@@ -118,7 +118,8 @@ class TcpNetwork final : public Network, Connection::Owner {
     Link& link = found->second;
     if (link.connections.empty() && clock_->now() < link.resting_until) return false;
     if (readers_.contains(to) && queued_for_readers() >= readers_bytes_max) return false;
-    if (!link.outbox) link.outbox = std::make_shared<Outbox>(queued_total_);
+    if (!link.outbox)
+      link.outbox = std::make_shared<Outbox>(link.address.empty() ? for_clients_ : for_nodes_);
     if (!link.outbox->push(std::move(frame))) return false;
     flush_soon(to, link);
     return true;
@@ -394,7 +395,9 @@ class TcpNetwork final : public Network, Connection::Owner {
   std::array<Receiver*, channel_count> receivers_{};
   const SharedView* delivering_ = nullptr;
   std::unordered_set<std::shared_ptr<Connection>> connections_;
-  const Outbox::Total queued_total_ = std::make_shared<std::atomic<std::size_t>>(0);
+  // Apart, so that slow readers cost other nodes nothing.
+  const Outbox::Total for_nodes_ = std::make_shared<std::atomic<std::size_t>>(0),
+                      for_clients_ = std::make_shared<std::atomic<std::size_t>>(0);
   std::unordered_map<Peer, Link> links_;
   DialQueue dials_;
   std::array<Duration, 2> greeted_round_trips_{};    // of the last connections to open
