@@ -262,7 +262,7 @@ void Reachability::look_at(Peer peer, Entry& entry) {
   entry.awaits_search = entry.has_called || !absent_.contains(entry.address);
   if (++entry.searches == 2) teller_->set({});
   const Duration tick = patience_ / patience_ticks;
-  const Backoff searches{search_ticks_min * tick, std::min(4 * patience_, between_searches_max),
+  const Backoff searches{search_ticks_min * tick, std::min(6 * patience_, between_searches_max),
                          quick_searches};
   entry.ticks_to_search = searches.after(entry.searches, random_()) / tick + ticks_to_travel(peer);
 }

@@ -104,7 +104,8 @@ Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) 
   strain_ = climate.strain = strains.empty() ? 0s : strains[strains.size() - 1 - outliers];
   const auto median = round_trips.begin() + std::max<std::ptrdiff_t>(std::ssize(round_trips) - 1, 0) / 2;
   std::ranges::nth_element(round_trips, median);
-  lag_ = round_trips.empty() ? 0s : std::max<Duration>(*median - usual_round_trip, 0s);
+  // Rarer pulses do nothing for nodes that are late for lack of processors, and hold up their cuts.
+  lag_ = round_trips.empty() ? 0s : std::max<Duration>(*median - usual_round_trip - 3 * typical(worst), 0s);
   const Duration late = std::max(6 * std::max(lag, lag_ - lag_within_beats), nodes_.at(self).lateness.strain);
   slack_ = std::max(std::min(late, slack_max), strain_);
   climate.witnessed_silence = std::max<Duration>(800ms, pace.detour() + pace.beat());
