@@ -270,8 +270,8 @@ void Reachability::look_at(Peer peer, Entry& entry) {
 // The peer that has had the fewest goes first, so that those which are gone for good starve no other.
 void Reachability::search_within_budget() {
   const Instant now = clock_.now();
-  // All the nodes of a cluster then search about forty times a second, so a small one soon finds a new way.
-  const Duration slowest = std::clamp<Duration>(25ms * nodes_.size(), 250ms, between_searches_max);
+  // All the nodes of a cluster then search about thirty times a second, so a small one soon finds a new way.
+  const Duration slowest = std::clamp<Duration>(32ms * nodes_.size(), 250ms, between_searches_max);
   const Backoff budget{patience_ / patience_ticks, slowest, vain_searches_borne};
   while (now >= search_due_) {
     Entry* next = nullptr;

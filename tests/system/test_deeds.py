@@ -185,7 +185,7 @@ def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cl
     winds, file = wind_files.globe_winds(), tmp_path / "a.nc"
     wind_files.write(file, winds)
     if where == "large":
-        os.truncate(file, 257 << 20)
+        os.truncate(file, 2049 << 20)  # too large for checksums
     job = wind_files.write_job(tmp_path, winds, files=[f"{wind_server.url}/a.nc" if where == "web" else "a.nc"])
     cluster, truth = start_cluster(2), Reference(job)
     job_id = cluster.trace(job)
