@@ -48,7 +48,6 @@ struct ListState {
   bool has_unread_notes = false;  // part of its file of deletions cannot be read
   bool is_damaged = false;        // its list or its notes were found damaged, and are not yet written again
 
-  std::uint64_t last_serial() const { return std::max(version.serial, lost_serial); }
   bool operator==(const ListState&) const = default;
   void serialize(auto& archive) {
     archive(is_read, version, is_synced, has_jobs, predates_lists, lost_serial, has_unread_notes, is_damaged);

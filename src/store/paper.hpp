@@ -26,8 +26,8 @@ enum class Rank : std::uint8_t {
 struct Stamp {
   Rank rank = Rank::none;
   std::uint64_t results = 0;  // part of their digest, once there is one
-  // The serial of the disk list when a restore last confirmed the job. A node reports a note of a deletion
-  // with the serial of its own list here. If that is lower, the note is older than the restore, and void.
+  // Raised by each restore that confirms the job. A note of a deletion has the value that its node's deed had
+  // then. If that is lower than the job's, the note is older than the restore, and void.
   std::uint64_t affirmed = 0;
   std::uint32_t former_ids = 0;  // how many the record has
 
