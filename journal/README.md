@@ -64,6 +64,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [What a user's physics pays beyond the built-in](what-users-physics-pays.md)
 - [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)
 - [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
+- [Overload: whatever is repeated gets cheaper or rarer](overload.md)
 - [Reading each wind file once](reading-files-once.md)
 - [One supply for all jobs](one-supply-for-all-jobs.md)
 - [Stores block, and the disk cache keeps ranges](stores-and-the-disk-cache.md)

@@ -1,7 +1,7 @@
 # brink-02: a new coordinator forgets what a job of many shards has stored, and traces it again
 
 - Class: wrong answer
-- State: open
+- State: fixed in part
 - Test: `tests/bugs/brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.py`
 - Found by: an independent test
 
@@ -13,4 +13,4 @@ With a million shards, on four nodes that shared two cores of a busy machine, it
 **Cause.** A node tells of 1,024 shards in a report (`InventoryFeed::delta`). `Desk` answers from the catalog after `forming_max`, and `Coordinator::look_around` calls itself informed after `informed_within`, though the nodes are still telling.
 Only ended jobs have a backlog that readers and `Supervisor` respect. The shards that are traced again lengthen the same queues.
 
-**What might mend it.** While a living node's inventory is incomplete and advancing, place no shard that lacks a home, and say so in the job's status.
+**Fix.** A successor is not informed, and answers no client, while a living node is partway through its first inventory. It hurries its pulses meanwhile. The script passed in its one run since. A million shards were not tried again, and no steady test holds it.

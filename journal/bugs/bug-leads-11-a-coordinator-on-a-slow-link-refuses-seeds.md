@@ -1,7 +1,7 @@
 # leads-11: a coordinator on a very slow link refuses a seed file
 
 - Class: other promise
-- State: open
+- State: fixed in part
 - Test: `tests/bugs/leads-11-a-coordinator-on-a-slow-link-refuses-seeds.py`
 - Found by: a trial of [the leads of 0.11.0](../leads-of-0.11.0.md)
 
@@ -11,4 +11,4 @@ A slow link to another node of etcd is [books-02](bug-books-02-submit-returns-be
 
 **Cause.** By reading: all seeds pass through the coordinator, and `Courier::tick` gives a delivery about 3 s. A piece of 512 KiB needs over 4. The time allowed grows only with deliveries that end within it.
 
-**Why it is open.** No fix was tried. That rule decides when every slow disk is passed over, and a change needs a long run of the simulator.
+**Fix.** When no delivery ends in time, the time allowed now grows all the same. The script passed in its one run since, and no steady test holds that.

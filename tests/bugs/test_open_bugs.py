@@ -109,6 +109,14 @@ def test_an_open_bug(script, verdicts):
     pytest.skip(f"{id_of(script)} did not show in this run")
 
 
+@pytest.mark.parametrize("script", [script for script in SCRIPTS if script not in OPEN], ids=id_of)
+def test_a_fixed_bug_stays_gone(namespaces, script):
+    shows, last_words = run(script)
+    if shows is None:
+        pytest.skip(f"{id_of(script)} gave no verdict: {last_words}")
+    assert not shows, last_words
+
+
 def test_each_script_has_an_entry_in_the_journal():
     assert [id_of(script) for script in SCRIPTS if not states_of(script)] == []
 

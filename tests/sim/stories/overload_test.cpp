@@ -251,6 +251,32 @@ TEST(Overload, ANodeThatHasHadNoPulseIsCalledRoundACutLink) {
   EXPECT_TRUE(is_back);
 }
 
+TEST(Overload, NodesSoonFindAMendedBridge) {
+  for (const std::size_t bridgehead : {5, 6, 7}) {
+    Scenario scenario = cluster_of(8);
+    scenario.errands[0].submitted_at = 30s;
+    bool were_all_back = false;
+    EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+      const auto partition = [=](bool has_bridge) {
+        stage.world.fabric.mend_all();
+        for (std::size_t node = 0; node < 5; ++node)
+          for (std::size_t other = 5; other < 8; ++other)
+            if (!has_bridge || node != 4 || other != bridgehead) cut_link(stage, node, other);
+      };
+      stage.world.after(2s, [=] { partition(false); });
+      stage.world.after(16s, [=] { partition(true); });
+      for (Duration at = 17s; at < 26s; at += 250ms) {
+        stage.world.after(at, [&, stage] {
+          were_all_back |= std::ranges::count(stage.onlooker.view().members, membership::Standing::absent,
+                                              &membership::Member::standing) == 0;
+        });
+      }
+      stage.world.after(27s, [=] { stage.world.fabric.mend_all(); });
+    }));
+    EXPECT_TRUE(were_all_back) << bridgehead;
+  }
+}
+
 TEST(Overload, LargeDefinitionsAreSentOnce) {
   constexpr int jobs = 6;
   constexpr std::size_t bytes = 3 * MiB;
