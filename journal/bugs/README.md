@@ -111,9 +111,14 @@ Worst class first. Each entry names its test in full.
 | [noted-11](bug-noted-11-a-deeds-length-loses-a-done-job.md) | a flipped bit in a page's length lost a done job | lost data | `unit/store/damaged_papers_test.cpp` | fixed |
 | [noted-12](bug-noted-12-drain-gives-up-confirmed-prefixes.md) | `drain` gives up prefixes that `stored_until` had confirmed | lost data | `unit/control/marks_test.cpp` | fixed |
 | [old-back-up-notes](bug-old-back-up-notes-notes-of-0-13-0-cross-to-the-original.md) | notes from a back-up that 0.13.0 opened count in the original | lost data | `system/test_old_notes.py` | fixed in part |
-| [trace-04](bug-trace-04-verify-reads-a-files-last-block-from-memory.md) | `verify` and the reading back of new chunks take a file's last block from memory | lost data | `bugs/trace-04-verify-reads-a-files-last-block-from-memory.py` | open |
+| [trace-04](bug-trace-04-verify-reads-a-files-last-block-from-memory.md) | `verify` and the reading back of new chunks take a file's last block from memory | lost data | `bugs/test_open_bugs.py` | fixed |
 | [unchecked-back-up](bug-unchecked-back-up-a-repeat-passes-rotten-files.md) | a repeated `backup` exited 0 over rotten files | lost data | `system/test_backups_hold.py` | fixed |
 | [freight-04](bug-freight-04-an-input-in-netcdfs-spelling-is-replaced.md) | an input that is named as netCDF spells it is replaced | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
+| [tidemark-01](bug-tidemark-01-a-note-that-is-read-late-erases-a-restored-job.md) | a note that is read late erases a job that `restore` confirmed | lost data | `unit/control/histories_test.cpp` | fixed |
+| [tidemark-02](bug-tidemark-02-damage-to-one-disks-notes-erases-a-restored-job.md) | two damaged bytes on one disk erase a job that `restore` confirmed | lost data | `unit/control/histories_test.cpp` | fixed |
+| [tidemark-03](bug-tidemark-03-a-move-forgets-the-high-water-mark.md) | `move` forgets an unfinished job's high-water mark | lost data | `bugs/tidemark-03-a-move-forgets-the-high-water-mark.py` | open |
+| [tidemark-04](bug-tidemark-04-a-repeated-backup-rereads-from-memory.md) | a repeated `backup` rereads its files from memory | lost data | `system/test_backups_hold.py` | fixed |
+| [tidemark-05](bug-tidemark-05-a-note-of-the-same-list-erases-a-restored-job.md) | a note of nodes that were only away erases a job that `restore` confirmed | lost data | `unit/control/histories_test.cpp` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -579,7 +584,7 @@ Worst class first. Each entry names its test in full.
 | [beyond-the-cut](bug-beyond-the-cut-a-read-beyond-the-cut-gets-the-edge.md) | a read beyond `cut_to_run` gets the wind at the edge | wrong answer | `system/test_archives.py` | fixed |
 | [blind-new-etcd](bug-blind-new-etcd-a-new-etcd-denies-jobs.md) | a new etcd denies jobs of disks that it has not heard of | wrong answer | `unit/control/histories_test.cpp` | fixed in part |
 | [brink-01](bug-brink-01-a-large-deletion-hides-what-other-jobs-store.md) | after a large deletion, a cancelled job reads short, and exits 0 | wrong answer | `unit/control/marks_test.cpp` | fixed in part |
-| [brink-02](bug-brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.md) | a new coordinator forgets what a job of many shards has stored, and traces it again | wrong answer | `bugs/brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.py` | open |
+| [brink-02](bug-brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.md) | a new coordinator forgets what a job of many shards has stored, and traces it again | wrong answer | `bugs/brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.py` | fixed in part |
 | [clang-forms](bug-clang-forms-what-the-check-left-out.md) | clang's step may differ where the check did not look | wrong answer | `unit/physics/simple_step_test.cpp` | fixed |
 | [distant-name](bug-distant-name-a-second-file-for-a-time-goes-unseen.md) | a second file for a time of a short run goes unseen | wrong answer | `system/test_archives.py` | fixed |
 | [dry-step](bug-dry-step-deposition-depends-on-the-step.md) | without turbulence, dry deposition depends on the step | wrong answer | `bugs/dry-step-deposition-depends-on-the-step.py` | open |
@@ -637,6 +642,9 @@ Worst class first. Each entry names its test in full.
 | [watch-02](bug-watch-02-without-a-coordinator-a-cancelled-job-is-short-in-silence.md) | without a coordinator, a cancelled job reads short, in silence | wrong answer | `sim/stories/stopped_jobs_test.cpp` | fixed |
 | [freight-01](bug-freight-01-a-woken-export-writes-over-a-later-store.md) | a woken export writes its chunks over a later store | wrong answer | `system/test_exports_without_a_fence.py` | fixed in part |
 | [key-over-files](bug-key-over-files-a-key-overruled-the-files.md) | `positive` and `periods` overruled the files | wrong answer | `system/test_dispersion_inputs.py` | fixed |
+| [mirror-03](bug-mirror-03-a-differing-copy-behind-fuse-is-traced.md) | a differing copy behind FUSE is traced | wrong answer | `system/test_wind_disks.py` | fixed |
+| [mirror-05](bug-mirror-05-a-cluster-fails-a-job-that-reference-finishes.md) | a default cluster fails a job that `reference` finishes | wrong answer | `system/test_short_cuts.py` | fixed |
+| [mirror-07](bug-mirror-07-a-late-node-traces-a-damaged-clone.md) | a node that joins late traces a damaged clone of the wind | wrong answer | `system/test_wind_disks.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -811,6 +819,12 @@ Worst class first. Each entry names its test in full.
 | [vault-03](bug-vault-03-restore-cannot-give-back-a-lost-job.md) | `restore` could not give back a job that the cluster had lost | hang or crash | `system/test_backups_hold.py` | fixed |
 | [vault-06](bug-vault-06-a-forgotten-node-wakes-as-its-number-passes.md) | a forgotten node that woke as its number passed stopped the cluster | hang or crash | `unit/control/histories_test.cpp` | fixed |
 | [watch-03](bug-watch-03-a-damaged-disk-list-is-never-mended.md) | a damaged disk list was never mended (also noted-13) | hang or crash | `unit/control/histories_test.cpp` | fixed |
+| [edge-01](bug-edge-01-pulses-queue-on-the-coordinators-link.md) | a coordinator fills its own link with pulses | hang or crash | `sim/stories/overload_test.cpp` | fixed |
+| [edge-04](bug-edge-04-large-submits-keep-each-other-out.md) | many large submits at once keep each other out | hang or crash | `sim/stories/overload_test.cpp` | fixed |
+| [many-01](bug-many-01-ten-jobs-bring-a-large-cluster-down.md) | ten ordinary jobs bring 4,099 nodes down | hang or crash | `sim/stories/overload_test.cpp` | fixed in part |
+| [many-02](bug-many-02-silent-peers-are-dialled-without-end.md) | dialling feeds on itself | hang or crash | `sim/stories/overload_test.cpp` | fixed |
+| [mirror-01](bug-mirror-01-a-copy-that-is-not-mounted-at-submit-is-never-read.md) | a sound copy that is not mounted during `submit` is never read | hang or crash | `system/test_wind_disks.py` | fixed |
+| [mirror-02](bug-mirror-02-a-sound-copy-on-a-node-that-was-away-is-never-read.md) | sound copies on nodes that come after `submit` are never read | hang or crash | `system/test_wind_disks.py` | fixed in part |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -994,9 +1008,9 @@ Worst class first. Each entry names its test in full.
 | [queue-05](bug-queue-05-cancel-and-delete-fail-under-slurm.md) | `cancel` and `delete` fail under Slurm | other promise | `system/test_slurm.py` | fixed |
 | [queue-06](bug-queue-06-a-paused-client-says-that-no-node-answers.md) | a paused client says that no node answers | other promise | `system/test_paused_client.py` | fixed |
 | [sim-09](bug-sim-09-a-done-job-is-confirmed-without-its-seeds.md) | `submit` did not wait for the seeds of a job that was done already | other promise | `sim/stories/submission_test.cpp` | fixed |
-| [sim-10](bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md) | a majority that cannot store results keeps the lead | other promise | `system/test_stalling_seeds.py` | open |
+| [sim-10](bug-sim-10-a-majority-that-cannot-store-keeps-the-lead.md) | a majority that cannot store results keeps the lead | other promise | `sim/stories/minority_test.cpp` | fixed |
 | [sim-12](bug-sim-12-a-reader-waits-for-an-asker-that-swings.md) | with little field memory, a job stands still for minutes | other promise | `unit/supply/supply_test.cpp` | fixed |
-| [sim-13](bug-sim-13-a-coordinator-of-ten-jobs-loses-its-nodes.md) | a coordinator of ten jobs loses all its nodes for minutes | other promise | `system/test_stalling_seeds.py` | open |
+| [sim-13](bug-sim-13-a-coordinator-of-ten-jobs-loses-its-nodes.md) | a coordinator of ten jobs loses all its nodes for minutes | other promise | `system/test_stalling_seeds.py` | fixed |
 | [sim-11](bug-sim-11-seeds-beyond-a-lasting-partition.md) | a job pauses if its seeds are only on the smaller side of a lasting partition | other promise | `sim/stories/submission_test.cpp` | fixed |
 | [steward-04](bug-steward-04-slurm-fails-a-job-with-from-if-a-machine-is-late.md) | under Slurm, a late machine fails the allocation of a job with `from` | other promise | `system/test_slurm.py` | fixed |
 | [steward-06](bug-steward-06-slurm-cannot-trace-anew-from-the-ends-that-it-kept.md) | the Slurm script cannot trace a job anew from the ends that it kept | other promise | `system/test_earlier_ends.py` | fixed |
@@ -1017,7 +1031,7 @@ Worst class first. Each entry names its test in full.
 | [leads-07](bug-leads-07-a-name-for-the-loopback-of-ipv6.md) | nodes whose name stands only for `::1` cannot be reached | other promise | `system/test_odd_machines.py` | fixed |
 | [leads-08](bug-leads-08-strict-overcommit-fails-a-sound-job.md) | under strict overcommit, a busy machine fails a sound job | other promise | `system/test_odd_machines.py` | fixed |
 | [leads-09](bug-leads-09-status-shows-no-zone.md) | `status` shows no zone for a node that names none | other promise | `system/test_odd_machines.py` | fixed |
-| [leads-11](bug-leads-11-a-coordinator-on-a-slow-link-refuses-seeds.md) | a coordinator on a very slow link refuses a seed file | other promise | `bugs/leads-11-a-coordinator-on-a-slow-link-refuses-seeds.py` | open |
+| [leads-11](bug-leads-11-a-coordinator-on-a-slow-link-refuses-seeds.md) | a coordinator on a very slow link refuses a seed file | other promise | `bugs/leads-11-a-coordinator-on-a-slow-link-refuses-seeds.py` | fixed in part |
 | [leads-12](bug-leads-12-the-stated-number-of-trajectories-is-refused.md) | a job of 2⁴⁰ trajectories, the stated limit, is refused | other promise | `bugs/leads-12-the-stated-number-of-trajectories-is-refused.py` | open |
 | [leads-13](bug-leads-13-small-chunks-are-reread-slowly.md) | small chunks are reread at far under 9 GB a day | other promise | `bugs/leads-13-small-chunks-are-reread-slowly.py` | open |
 | [pages-01](bug-pages-01-etcd-cannot-begin-on-a-disk-with-little-room.md) | a member of etcd takes no job and cannot rejoin, if it has under 125 MiB free | other promise | `bugs/pages-01-etcd-cannot-begin-on-a-disk-with-little-room.py` | open |
@@ -1094,3 +1108,15 @@ Worst class first. Each entry names its test in full.
 | [watch-04](bug-watch-04-an-unfinished-job-shows-as-wholly-stepped.md) | an unfinished job shows as wholly stepped | other promise | `unit/control/marks_test.cpp` | fixed |
 | [freight-02](bug-freight-02-one-killed-export-blocks-a-name-for-good.md) | without the right to abort uploads, one interrupted export blocks a name for good | other promise | `system/test_exports_without_a_fence.py` | fixed |
 | [surplus-chunks](bug-surplus-chunks-removing-them-is-slow.md) | replacing a large store in a bucket with a small one is slow | other promise | `system/test_exports_without_a_fence.py` | open |
+| [calm-01](bug-calm-01-idle-nodes-send-empty-frames.md) | idle nodes send thousands of empty frames a second, for good | other promise | none | fixed |
+| [calm-02](bug-calm-02-a-ready-node-has-no-list.md) | a cluster is healthy before a newcomer has a list of disks | other promise | none | fixed |
+| [edge-06](bug-edge-06-a-delete-that-worked-exits-2.md) | a `delete` that worked exits 2 | other promise | `sim/stories/overload_test.cpp` | fixed |
+| [hunch-01](bug-hunch-01-a-lone-node-takes-the-lead.md) | a lone node takes the lead from a full cluster | other promise | `sim/stories/overload_test.cpp` | fixed |
+| [many-04](bug-many-04-a-map-stands-still-after-a-lost-zone.md) | a job with a map waits for a timer after a lost zone | other promise | `sim/stories/overload_test.cpp` | fixed |
+| [many-05](bug-many-05-late-nodes-keep-a-hung-coordinator.md) | a few late nodes keep a paused coordinator in office | other promise | `sim/stories/overload_test.cpp` | fixed |
+| [mirror-04](bug-mirror-04-a-short-run-on-many-years-of-hours-is-refused.md) | a short run on many years of hourly winds is refused | other promise | `system/test_short_cuts.py` | fixed in part |
+| [mirror-06](bug-mirror-06-a-shared-wind-is-read-whole-at-submit.md) | `submit` reads a shared wind whole if a node mounts it in another way | other promise | `system/test_wind_disks.py` | fixed |
+| [surge-01](bug-surge-01-one-cut-link-keeps-a-restarted-node-out.md) | one cut link keeps a restarted node out | other promise | `sim/stories/overload_test.cpp` | fixed |
+| [surge-02](bug-surge-02-the-view-never-settles-behind-a-bridge.md) | the view never settles behind a bridge | other promise | `bugs/surge-02-the-view-never-settles-behind-a-bridge.py` | open |
+| [surge-03](bug-surge-03-nodes-are-slow-to-find-a-mended-bridge.md) | nodes are slow to find a mended bridge | other promise | `sim/stories/overload_test.cpp` | fixed |
+| [vault-07](bug-vault-07-restore-floods-a-slow-link.md) | `restore` over 8 Mbit/s floods the link, and fails | other promise | none | fixed |

@@ -10,7 +10,7 @@
 **Cause.** Every process gets the same share of a crowded core, so etcd and the coordinator stalled for seconds. The allowance for lateness had no memory and a bound of 10 s, and each coordinator began with none.
 Each false verdict moved homes and gatherers, which cost handshakes and legs, and made the next more likely.
 
-**Fix.** Every node keeps a [strain](../../docs/control.md#a-crowded-machine), from its own lateness, which grows with each verdict and fades slowly. It lengthens timeouts and the beat, and a new coordinator inherits it.
+**Fix.** Every node keeps a [strain](../../docs/control.md#full-links-and-crowded-machines), from its own lateness, which grows with each verdict and fades slowly. It lengthens timeouts and the beat, and a new coordinator inherits it.
 Late nodes also rest between tasks and send fewer frames. The median node's strain was tried first, and faded while the crowd lasted: the system wakes idle processes first. So the cluster takes that of its latest sixteenth.
 A lower priority for stepping was not tried: the same threads run the event loop.
 In one run, 1,000 nodes on 12 cores then traced the jet in 568 s, with one change of coordinator and no living node called absent. Twelve nodes take 31 s.

@@ -30,6 +30,10 @@ exit $verdict
 """
 
 
+# No other test holds the fixes of these.
+FIXED = ("trace-04",)
+
+
 def id_of(script):
     return re.match(r"[a-z0-9]+-[a-z0-9]+", script.name)[0]
 
@@ -109,7 +113,7 @@ def test_an_open_bug(script, verdicts):
     pytest.skip(f"{id_of(script)} did not show in this run")
 
 
-@pytest.mark.parametrize("script", [script for script in SCRIPTS if script not in OPEN], ids=id_of)
+@pytest.mark.parametrize("script", [script for script in SCRIPTS if id_of(script) in FIXED], ids=id_of)
 def test_a_fixed_bug_stays_gone(namespaces, script):
     shows, last_words = run(script)
     if shows is None:
