@@ -298,8 +298,9 @@ void Reachability::search(Entry& entry) {
   for (const Peer peer : named_)
     if (const Entry& other = entries_.at(peer); is_linked(other, now)) linked.push_back(&other.address);
   const bool widely = linked.size() < links_enough || nth >= quick_searches;
-  for (std::size_t i = 0; i < std::min(links_asked, linked.size()); ++i) {
-    const std::string& relay = *linked[in_turn(entry.address, nth * links_asked + i, linked.size())];
+  const std::size_t asked = vain_searches_ > vain_searches_borne ? links_asked / 2 : links_asked;
+  for (std::size_t i = 0; i < std::min(asked, linked.size()); ++i) {
+    const std::string& relay = *linked[in_turn(entry.address, nth * asked + i, linked.size())];
     owner_.probe(entry.address, {relay}, widely ? Probe::seek_widely : Probe::seek);
   }
   for (std::size_t i = 0; widely && i < std::min(strangers_asked, nodes_.size()); ++i) {
