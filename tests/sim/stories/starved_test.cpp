@@ -95,7 +95,8 @@ bool expect_two_slow_machines_to_carry_on(Duration starved_from) {
           stage.world.after(0s, [stage, node] { stage.cluster.machine(node).lose_power(); });
     };
   }));
-  for (std::int64_t second = 5; second < 25; ++second)
+  // A job asks nobody for 3 s once a part of its wind has lost two readers, as it may have here.
+  for (std::int64_t second = 7; second < 27; ++second)
     EXPECT_TRUE(seconds_with_visits.contains(second)) << second;
   return stay_slow;
 }
