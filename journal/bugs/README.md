@@ -1112,7 +1112,7 @@ Worst class first. Each entry names its test in full.
 | [calm-02](bug-calm-02-a-ready-node-has-no-list.md) | a cluster is healthy before a newcomer has a list of disks | other promise | none | fixed |
 | [edge-06](bug-edge-06-a-delete-that-worked-exits-2.md) | a `delete` that worked exits 2 | other promise | `sim/stories/overload_test.cpp` | fixed |
 | [hunch-01](bug-hunch-01-a-lone-node-takes-the-lead.md) | a lone node takes the lead from a full cluster | other promise | `sim/stories/overload_test.cpp` | fixed |
-| [many-04](bug-many-04-a-map-stands-still-after-a-lost-zone.md) | a job with a map waits for a timer after a lost zone | other promise | `sim/stories/overload_test.cpp` | fixed |
+| [many-04](bug-many-04-a-map-stands-still-after-a-lost-zone.md) | a job with a map waits for a timer after a lost zone | other promise | `sim/stories/overload_test.cpp` | fixed in part |
 | [many-05](bug-many-05-late-nodes-keep-a-hung-coordinator.md) | a few late nodes keep a paused coordinator in office | other promise | `sim/stories/overload_test.cpp` | fixed |
 | [mirror-04](bug-mirror-04-a-short-run-on-many-years-of-hours-is-refused.md) | a short run on many years of hourly winds is refused | other promise | `system/test_short_cuts.py` | fixed in part |
 | [mirror-06](bug-mirror-06-a-shared-wind-is-read-whole-at-submit.md) | `submit` reads a shared wind whole if a node mounts it in another way | other promise | `system/test_wind_disks.py` | fixed |
