@@ -76,7 +76,8 @@ bool expect_two_slow_machines_to_carry_on(Duration starved_from) {
   scenario.costs.step_ns /= 2;
   scenario.extra_time = 10min;
   bool are_alone = false, stay_slow = true;
-  std::set<std::int64_t> seconds_with_visits;  // since both were first slow
+  Duration alone_at{};
+  std::set<Duration> visits;  // since both were first slow
   EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
     stage.world.after(starved_from, [stage] {
       for (const NodeId node : {starved, other})
@@ -88,16 +89,22 @@ bool expect_two_slow_machines_to_carry_on(Duration starved_from) {
         stay_slow &= stage.world.now() < 5s || stage.world.now() >= 25s;
         if (!are_alone) return;
       }
-      if (!work.visits.empty()) seconds_with_visits.insert(stage.world.now() / 1s);
+      if (!work.visits.empty()) visits.insert(stage.world.now());
       if (std::exchange(are_alone, true)) return;
+      alone_at = stage.world.now();
       for (NodeId node = 0; node < 12; ++node)
         if (node != starved && node != other)
           stage.world.after(0s, [stage, node] { stage.cluster.machine(node).lose_power(); });
     };
   }));
-  // A job asks nobody for 3 s once a part of its wind has lost two readers, as it may have here.
-  for (std::int64_t second = 7; second < 27; ++second)
-    EXPECT_TRUE(seconds_with_visits.contains(second)) << second;
+  const auto has_visit = [&](Duration from, Duration until) {
+    return visits.lower_bound(from) != visits.lower_bound(until);
+  };
+  // The fetcher may take 1 s to lose two readers of a part, then asks nobody for 3 s, and resumes at a tick.
+  const Duration hold_ends = alone_at + 1s + 3s + 250ms;
+  EXPECT_TRUE(has_visit(5s, std::clamp<Duration>(hold_ends, 6s, 6250ms)));
+  for (Duration second = 6s; second < 27s; second += 1s)
+    EXPECT_TRUE(has_visit(second, second + 1s)) << second / 1s;
   return stay_slow;
 }
 
