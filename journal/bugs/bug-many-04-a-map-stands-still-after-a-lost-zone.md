@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed in part
-- Test: `tests/sim/stories/overload_test.cpp`, `Overload.ARecountDoesNotWaitForTheLatenessOfOthers`
+- Test: `tests/sim/stories/overload_test.cpp`, `Overload.ARecountDoesNotWaitForTheLatenessOfOthers`, for what is fixed; `tests/bugs/many-04-a-map-stands-still-after-a-lost-zone.py`, for the rest
 - Found by: an independent test
 
 **How it showed.** On busy machines, stepping stood still for 9 to 16 s after a zone was called absent.
