@@ -29,4 +29,4 @@ These were judged by reading, and not built.
 
 **Cost.** Every restore that finds its job, even a repeat, writes the record and appends it to the deeds, so it needs room on two disks. Nothing compacts a deed, and its file may have 64 MiB.
 
-**What stays.** A node that lacks the revised deed when it hears of a later deletion writes a void note. Up to 64 nodes are sent that deed. If etcd and all their notes are lost, the job returns. And if etcd has lost one restore, and the next is dated earlier by a wrong calendar, a deletion between the two counts.
+**What stays.** A node that lacks the revised deed when it hears of a later deletion writes a void note. Up to 64 nodes are sent that deed. If etcd and all their notes are lost, the job returns. `delete` and `drain` count void notes, so [that takes few faults](bugs/bug-last-01-void-notes-count-and-a-deleted-job-returns.md). And if etcd has lost one restore, and the next is dated earlier by a wrong calendar, a deletion between the two counts.

@@ -645,6 +645,7 @@ Worst class first. Each entry names its test in full.
 | [mirror-03](bug-mirror-03-a-differing-copy-behind-fuse-is-traced.md) | a differing copy behind FUSE is traced | wrong answer | `system/test_wind_disks.py` | fixed |
 | [mirror-05](bug-mirror-05-a-cluster-fails-a-job-that-reference-finishes.md) | a default cluster fails a job that `reference` finishes | wrong answer | `system/test_short_cuts.py` | fixed |
 | [mirror-07](bug-mirror-07-a-late-node-traces-a-damaged-clone.md) | a node that joins late traces a damaged clone of the wind | wrong answer | `system/test_wind_disks.py` | fixed |
+| [last-01](bug-last-01-void-notes-count-and-a-deleted-job-returns.md) | `delete` and `drain` count void notes, and a deleted job returns | wrong answer | `bugs/last-01-void-notes-count-and-a-deleted-job-returns.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -825,6 +826,7 @@ Worst class first. Each entry names its test in full.
 | [many-02](bug-many-02-silent-peers-are-dialled-without-end.md) | dialling feeds on itself | hang or crash | `sim/stories/overload_test.cpp` | fixed |
 | [mirror-01](bug-mirror-01-a-copy-that-is-not-mounted-at-submit-is-never-read.md) | a sound copy that is not mounted during `submit` is never read | hang or crash | `system/test_wind_disks.py` | fixed |
 | [mirror-02](bug-mirror-02-a-sound-copy-on-a-node-that-was-away-is-never-read.md) | sound copies on nodes that come after `submit` are never read | hang or crash | `system/test_wind_disks.py` | fixed in part |
+| [last-02](bug-last-02-a-winds-own-disk-is-taken-for-a-clone.md) | a large wind's own disk is taken for a clone, and the job pauses for good | hang or crash | `bugs/last-02-a-disk-that-is-attached-again-pauses-a-job-for-good.py` | open |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
