@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: open
-- Test: `tests/bugs/last-01-void-notes-count-and-a-deleted-job-returns.py`, `tests/bugs/last-01b-new-machines-bring-back-a-deleted-job.py`
+- Test: `tests/bugs/last-01-void-notes-count-and-a-deleted-job-returns.py`, `tests/bugs/last-01-new-machines-bring-back-a-deleted-job.py`
 - Found by: an independent test
 
 **How it showed.** A `restore` found its job already there, and the job was later deleted. One node had missed the restore and another the deletion, or new machines replaced those that had noted it. Then etcd's machine was lost, and after `move` the job was back (P45, P144). 0.16.0 does not have this bug.

@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: open
-- Test: `tests/bugs/last-02-a-disk-that-is-attached-again-pauses-a-job-for-good.py`, `tests/bugs/last-02b-a-reboot-under-a-new-name-pauses-a-job-for-good.py`
+- Test: `tests/bugs/last-02-a-disk-that-is-attached-again-pauses-a-job-for-good.py`, `tests/bugs/last-02-a-reboot-under-a-new-name-pauses-a-job-for-good.py`
 - Found by: an independent test
 
 **How it showed.** A job had a wind of over 2 GiB on a local disk, and so no checksums. The disk came back under another device number, or the machine rebooted under another host name. The job paused, and asked for the old file, which was there (P12, P21, P98). 0.16.0 finishes it.
