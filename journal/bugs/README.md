@@ -686,6 +686,7 @@ Worst class first. Each entry names its test in full.
 | [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | fixed |
 | [link-15](bug-link-15-a-secret-under-inputs.md) | a secret under `inputs` was stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [freight-03](bug-freight-03-some-passwords-and-tokens-are-still-stored.md) | some passwords and tokens are still stored | security | `system/test_secrets_in_any_key.py` | fixed |
+| [last-08](bug-last-08-secrets-in-rare-forms-of-url-are-stored.md) | secrets in three rare forms of URL are stored | security | `system/test_secrets_in_any_key.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |

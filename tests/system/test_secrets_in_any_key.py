@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import golden
+import pytest
 import tidewright as tw
 from harness import write_job
 
@@ -100,3 +101,18 @@ def test_restore_leaves_out_a_password_that_an_earlier_version_stored(start_clus
     cluster("restore", tmp_path / "backup")
     stored = [file.read_bytes() for file in cluster.file.parent.rglob("*") if file.is_file()]
     assert any(b"127.0.0.1/table.nc" in data for data in stored) and not any(b"madeup" in data for data in stored)
+
+
+@pytest.mark.xfail(strict=True, reason="last-08")
+@pytest.mark.parametrize(
+    "name",
+    [
+        "https://first.last:123/madeup@127.0.0.1/table.nc",
+        "https://127.0.0.1/table.nc#madeup",
+        "from https://me:open madeup@127.0.0.1/table.nc",
+    ],
+)
+def test_a_secret_in_a_rare_form_of_url_is_hidden(cluster, tmp_path, name):
+    job = cluster.trace(write_job(tmp_path, particles={"count": 5}), "--set", f"name={json.dumps(name)}")
+    cluster("export", job, "-o", tmp_path / "out.nc")
+    assert "madeup" not in str(tw.open_dataset(tmp_path / "out.nc").attrs)
