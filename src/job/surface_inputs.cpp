@@ -184,7 +184,12 @@ void read_flux_keys(const Section& keys, field::Description& field) {
     const std::string word = signs.text(name, "\"down\"");
     if (word != "up" && word != "down") signs.refuse(name, R"(must be "up" or "down")");
     if (const std::string why = why_signs_conflict(field, name); !why.empty()) signs.refuse(name, why);
-    if (std::exchange(variable_for(signs, name, field).counts_upward, word == "up") == (word != "up"))
+    // counts_upward is empty if any file declares no sign, so the key is held to the decisions too.
+    const auto declares_the_other = [&](const field::Decision& each) {
+      return each.subject == "sign of " + name && each.choice != word + "ward";
+    };
+    if (std::exchange(variable_for(signs, name, field).counts_upward, word == "up") == (word != "up") ||
+        std::ranges::any_of(field.decisions, declares_the_other))
       signs.refuse(name,
                    "it contradicts the files, which give the other sign; remove it, or if the values were "
                    "turned round, correct their attributes positive and standard_name");

@@ -67,6 +67,13 @@ def test_no_key_gives_one_sign_to_files_that_declare_both(tmp_path):
         assert "upward in some files" in tidewright("reference", job, expect=2).stderr
 
 
+def test_a_key_may_not_contradict_one_file_of_several(tmp_path):
+    air([2, 3], heat=(256, "W m-2", {})).to_netcdf(tmp_path / "other.nc")
+    for word, status in (("up", 0), ("down", 2)):
+        job = heated(tmp_path, "heat", (256, "W m-2", UPWARD), files=[["air.nc", "other.nc"]], positive={"heat": word})
+        assert ("contradicts the files" in tidewright("reference", job, expect=status).stderr) == (status == 2)
+
+
 def test_a_key_that_contradicts_the_files_is_refused(tmp_path):
     """It may have been left in from a job on other files."""
     for word, status in (("up", 0), ("down", 2)):

@@ -18,6 +18,7 @@ from test_flux_meanings import (  # noqa: F401
 
 FEBRUARY, YEAR = ("2020-02-01", "2020-03-01"), ("2020-01-01", "2021-01-01")
 SUM, MEAN = {"cell_methods": "time: sum"}, {"cell_methods": "area: time: mean"}
+OF_DAYS = {"cell_methods": "time: sum within days time: mean over days"}
 OF_CO2 = {"standard_name": "surface_upward_mass_flux_of_carbon_dioxide"}
 
 
@@ -38,7 +39,32 @@ def test_a_sum_has_a_rates_units_only_if_their_time_is_its_period():
     assert released(daily, units=advised(refusal(daily), "units")[0]) == KG
 
 
-@pytest.mark.parametrize(("own", "of_file"), [(MEAN, {}), (SUM, {"history": "cdo monmean in.nc out.nc"})])
+def test_a_mean_of_daily_totals_keeps_its_units():
+    own = {"units": "kg m-2 day-1"}
+    assert released(over(FEBRUARY, 1, own | OF_DAYS)) == KG
+    assert released(over(FEBRUARY, 1, own | {"cell_methods": "time: sum time: mean"}), **own) == KG
+    assert released(over(FEBRUARY, 1, own | SUM, {"history": "cdo monmean b c\ncdo daysum a b"}), **own) == KG
+    assert "summed over time" in refusal(over(FEBRUARY, 29, own | SUM, {"history": "cdo monsum -daymean a b"}), **own)
+    assert "summed over time" in refusal(over(FEBRUARY, 1, OF_DAYS | {"units": "kg m-2 h-1"}))
+    for methods in ("time: mean within days time: sum over days", "time: sum within years time: mean over years"):
+        assert "summed over time" in refusal(over(FEBRUARY, 29, own | {"cell_methods": methods}), **own)
+
+
+@pytest.mark.parametrize("operator", ["ymonsum", "ydaysum", "timcumsum"])
+def test_a_rate_with_a_sum_in_its_history_needs_the_key(operator):
+    data = over(FEBRUARY, 1, {"units": "kg m-2 day-1"}, {"history": f"cdo {operator} in.nc out.nc"})
+    assert released(data, units=advised(refusal(data), "units")[0]) == KG
+
+
+@pytest.mark.parametrize(
+    ("own", "of_file"),
+    [
+        (MEAN, {}),
+        (OF_DAYS, {}),
+        (SUM, {"history": "cdo monmean in.nc out.nc"}),
+        ({}, {"history": "cdo ymonmean in.nc out.nc"}),
+    ],
+)
 def test_a_mean_of_amounts_needs_their_period(own, of_file):
     data = over(FEBRUARY, 1, own | {"units": "kg m-2"}, of_file)
     assert released(data, units=advised(refusal(data), "units")[0]) == KG
@@ -49,6 +75,8 @@ def test_sound_means_need_no_key():
     assert released(over(FEBRUARY, 1, MEAN | {"units": "kg m-2 day-1"})) == KG
     climatology = {"units": "kg m-2", "cell_methods": "time: sum within years time: mean over years"}
     assert released(over(FEBRUARY, 29, climatology)) == KG
+    monthly = over(FEBRUARY, 29, {"units": "kg m-2"}, {"history": "cdo ymonmean in.nc out.nc"})
+    assert released(monthly, units="kg m-2 month-1") == KG
 
 
 @pytest.mark.parametrize("bounds", [("2020-01-01", "2020-12-01"), ("2020-01-15", "2020-12-15")])
@@ -74,6 +102,16 @@ def test_only_soot_passes_as_its_own_carbon():
     aerosol = "tendency_of_atmosphere_mass_content_of_organic_dry_aerosol_expressed_as_carbon_due_to_emission"
     for own in ({"standard_name": aerosol}, {"long_name": "Wildfire flux of Organic Carbon"}):
         assert released(flux_map(RATE | own)) == KG
+
+
+def test_a_mention_of_soot_does_not_silence_carbon():
+    fire = RATE | {"long_name": "Fire emissions, expressed as carbon"}
+    for comment in ("Sum of CO2, CO, CH4, OC and BC", "Without black carbon"):
+        assert "whose mass" in refusal(flux_map(fire | {"comment": comment}))
+    assert "whose mass" in refusal(flux_map(RATE | {"long_name": "Ocean carbon flux"}, name="flux_oc"))
+    own, of_file = RATE | {"long_name": "Emissions"}, {"unit": "reported as carbon mass"}
+    assert released(flux_map(own, of_file, name="emi_bc")) == KG
+    assert released(flux_map(own | {"species": "black carbon"}, of_file)) == KG
 
 
 def test_a_long_name_of_carbon_under_a_standard_name_of_the_gas():
@@ -117,6 +155,28 @@ def test_a_mention_of_negative_emissions_defines_no_sign(comment):
 
 def test_a_sentence_that_defines_the_sign_still_binds_the_key():
     assert "contradicts" in refusal(flux_map(RATE | {"comment": "Negative values are emissions"}), positive="up")
+
+
+@pytest.mark.parametrize(
+    "of_file",
+    [
+        {"sign_convention": "Uptake is positive"},
+        {"sign_convention": "Positive when the land gains"},
+        {"comment": "Positive values correspond to a sink"},
+        {"comment": "Emissions are negative, uptake is positive"},
+        {"comment": "We count uptake as positive"},
+    ],
+    ids=str,
+)
+def test_a_files_convention_is_heard_under_a_label_of_emissions(of_file):
+    data = flux_map(RATE | {"long_name": "Net CO2 flux including fire"}, of_file)
+    assert "down" in advised(refusal(data), "positive")
+    assert released(data, positive="down") == -KG
+
+
+def test_the_usual_convention_needs_no_key():
+    for text in ("Emissions are positive", "Uptake is negative", "Positive values correspond to emissions"):
+        assert released(flux_map(RATE | {"long_name": "CO2 emissions"}, {"sign_convention": text})) == KG
 
 
 def dated(date, times=1):

@@ -181,9 +181,16 @@ class Reader {
         has_any_of(array_.text("standard_name"), {" standard_error"}))
       refuse("variable",
              "is a statistic of a flux, by its cell_methods or standard_name; name the flux itself");
-    if (size.per != Per::record) return;
-    std::string doubt =
-        has_any_of(history_of(variable_), {"cumsum"}) ? "a cumulative sum in its history" : "";
+    const bool was_cumulated = has_any_of(history_of(variable_), {"cumsum"});
+    if (size.per != Per::record) {
+      if (was_cumulated && !key_units_)
+        refuse("units",
+               fmt::format(R"(has a cumulative sum in its history, so it may be a running total; if it is, )"
+                           R"(take the differences first. Once each value is a rate, add units = "{}")",
+                           units().given));
+      return;
+    }
+    std::string doubt = was_cumulated ? "a cumulative sum in its history" : "";
     for (const Remark& remark : remarks_) {
       // Bounds say over what each was accumulated, and those that overlap are refused.
       if (remark.has({" cumul", " cum ", "running", "since the start", "since start", "since the begin",
@@ -202,10 +209,10 @@ class Reader {
   // Tools keep the units when they sum rates or average amounts over time, and neither then has those units.
   void heed_sums_and_means(Meaning& meaning) const {
     static const std::string over_time = R"(\b(\w*time\w*|t|date|day|month|year): *(\w+: *)*)",
-                             of_cdo = R"(\b(hour|day|mon|seas|year|yearmon|tim|timsel|run))";
+                             of_cdo = R"(\b(y?(hour|day|mon|seas)|dhour|year|yearmon|tim|timsel|(yd)?run))";
     // A climatology's "mean over years" leaves each record's period as it was.
     static const std::regex summed(over_time + "sum", std::regex::icase),
-        averaged(over_time + "mean(?! +over)", std::regex::icase), summed_by_cdo(of_cdo + R"(sum\b)"),
+        averaged(over_time + "mean(?! +over +years)", std::regex::icase), summed_by_cdo(of_cdo + R"(sum\b)"),
         averaged_by_cdo(of_cdo + R"((mean|avg)\b)");
     const std::string methods = array_.text("cell_methods").substr(0, 1000),
                       history = history_of(variable_).substr(0, 1 << 16);
@@ -222,8 +229,19 @@ class Reader {
       return;
     }
     if (std::regex_search(methods, summed)) {
-      meaning.summed_s = units().seconds();
-      if (meaning.summed_s == 1)
+      // After a later mean, a record's period no longer shows what was summed. Only "within days" or the key
+      // can then vouch for the units. cell_methods lists the newest step last, and CDO's history first.
+      static const std::regex last_sum(".*" + over_time + "sum( +within +days)?", std::regex::icase);
+      std::smatch sum, cdo_mean, cdo_sum;
+      std::regex_search(methods, sum, last_sum);
+      const bool by_methods = std::regex_search(sum.suffix().str(), averaged),
+                 by_history = std::regex_search(history, cdo_mean, averaged_by_cdo) &&
+                              (!std::regex_search(history, cdo_sum, summed_by_cdo) ||
+                               cdo_mean.position() < cdo_sum.position()),
+                 is_daily = boost::iends_with(sum.str(), "days") && is_near(units().seconds(), day_s, 1e-6);
+      if (!(key_units_ ? by_methods || by_history : by_methods && is_daily))
+        meaning.summed_s = units().seconds();
+      if (units().seconds() == 1)
         refuse(
             "units",
             fmt::format(R"(is in "{}", but its cell_methods say that it was summed over time; give it the )"
@@ -342,9 +360,9 @@ class Reader {
         question.declare(Said::up, remark.quoted());  // ecCodes calls some downward fluxes upward
       else if (said == Said::up || said == Said::down)
         question.state(said, remark.quoted());
-      else if (remark.is_own ? said == Said::unknown || names_a_sink(remark)
-                             : !is_a_source_ && (said == Said::unknown ||
-                                                 (names_a_sink(remark) && !names_a_source(remark))))
+      else if (remark.is_own  ? said == Said::unknown || names_a_sink(remark)
+               : is_a_source_ ? said == Said::unknown && may_define_a_sign(remark)
+                              : said == Said::unknown || (names_a_sink(remark) && !names_a_source(remark)))
         question.suspect(remark.quoted());
     }
     if (const Remark* label = label_in_doubt(remarks_); label && !question.against(Said::down))

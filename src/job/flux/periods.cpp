@@ -405,9 +405,12 @@ std::vector<Period> periods_within(Span wanted, std::span<const Dates> files, co
                                                             std::abs(own / *meaning.summed_s - 1) > 0.12)
       keys.refuse(
           "files",
-          fmt::format("by its cell_methods {} was summed over time, for {:g} hours, but its units are for "
-                      "{:g}; give the mean instead, or take the time out of its attribute units",
-                      files[record.file].path, own / 3600, *meaning.summed_s / 3600));
+          fmt::format(
+              "by its cell_methods {} was summed over time, for {:g} hours, but its units are for "
+              "{:g}; if each value is its record's whole amount, take the time out of its attribute units. "
+              "If it is a mean of such sums, end its cell_methods with \"time: mean\", and repeat its units "
+              "in the key units",
+              files[record.file].path, own / 3600, *meaning.summed_s / 3600));
     while (reached < end) {
       Span unit = per == Per::second ? Span{0, 1} : record.time;
       const int months = per == Per::month ? 1 : per == Per::year ? 12 : 0;

@@ -78,26 +78,39 @@ Said sign_of(const Remark& remark) {
   // Only these forms define a sign. "Negative emissions were removed" does not.
   static const std::regex definition(
       R"(\b(positive|negative)(( (?!)" + nouns +
-          R"()\w+)?( *[=:] *| (are|is|means?|indicates?|denotes?|represents?|go|goes|for) ))"
+          R"()\w+)?( *[=:] *| (are|is|means?|indicates?|denotes?|represents?|corresponds? to|go|goes|for) ))"
           "((an?|net|flux|fluxes|co2|carbon) )*(" +
           nouns + "|" + to_air + "|" + from_air + ")|( values?| flux| fluxes)? (" + to_air + "|" + from_air +
           R"())\b)",
       std::regex::icase),
+      whole_clause("(^|[,;.]) *(" + nouns + ") (are|is) (positive|negative) *($|[,;.])", std::regex::icase),
       up(R"(\b()" + to_air + "|" + sources + R"()\b)", std::regex::icase),
       down(R"(\b()" + from_air + "|" + sinks + R"()\b)", std::regex::icase),
       repeated(R"(\b(upward|downward)( +\1\b)+)");
-  if (!std::regex_search(remark.text, definition)) return Said::unknown;
+  if (!std::regex_search(remark.text, definition) && !std::regex_search(remark.text, whole_clause))
+    return Said::unknown;
   const std::string ways =
       std::regex_replace(std::regex_replace(remark.text, up, "upward"), down, "downward");
   return sign_in(remark.attribute, std::regex_replace(ways, repeated, "$1"));
+}
+
+bool may_define_a_sign(const Remark& remark) {
+  return has_any_of(words_of(remark.attribute), {" sign ", " positive "}) ||
+         remark.has({" sign convention"}) || (remark.has({" positive "}) && names_a_sink(remark));
 }
 
 bool is_of_soot(std::span<const Remark> remarks) {
   // Soils and seas have organic carbon too, so that must begin its phrase.
   static const std::regex soot(
       "(black|elemental|brown) carbon|(^| of| primary| anthropogenic) organic carbon| (bc|oc)(fire)? ");
-  const auto names_soot = [](const Remark& remark) {
-    return remark.is_own && std::regex_search(remark.words, soot);
+  // A name such as "flux_oc" yields to a label of carbon, and a comment may mention any species.
+  const bool is_labelled_carbon = std::ranges::any_of(
+      remarks, [](const Remark& remark) { return is_a_label(remark) && remark.has({" carbon "}); });
+  const auto names_soot = [&](const Remark& remark) {
+    const bool is_a_name = remark.attribute.empty() || remark.is_one_word() ||
+                           is_any_of(remark.attribute, {"substance", "species", "molecule", "compound"});
+    return remark.is_own && (is_a_label(remark) || (is_a_name && !is_labelled_carbon)) &&
+           std::regex_search(remark.words, soot);
   };
   const auto suggests_a_gas = [](const Remark& remark) {
     return (is_a_label(remark) || remark.attribute.empty()) &&

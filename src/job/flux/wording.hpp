@@ -16,6 +16,9 @@ const Remark* label_in_doubt(std::span<const Remark> remarks);
 // As sign_in(), but it also knows sentences such as "positive values are emissions".
 dataset::cf::Said sign_of(const Remark& remark);
 
+// Whether a remark that sign_of() does not understand may be a sign convention, and no passing mention.
+bool may_define_a_sign(const Remark& remark);
+
 // Whether the variable is of an aerosol whose mass is its carbon, and nothing suggests a gas.
 bool is_of_soot(std::span<const Remark> remarks);
 
