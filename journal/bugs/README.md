@@ -646,6 +646,10 @@ Worst class first. Each entry names its test in full.
 | [mirror-05](bug-mirror-05-a-cluster-fails-a-job-that-reference-finishes.md) | a default cluster fails a job that `reference` finishes | wrong answer | `system/test_short_cuts.py` | fixed |
 | [mirror-07](bug-mirror-07-a-late-node-traces-a-damaged-clone.md) | a node that joins late traces a damaged clone of the wind | wrong answer | `system/test_wind_disks.py` | fixed |
 | [last-01](bug-last-01-void-notes-count-and-a-deleted-job-returns.md) | `delete` and `drain` count void notes, and a deleted job returns | wrong answer | `bugs/last-01-void-notes-count-and-a-deleted-job-returns.py` | open |
+| [last-03](bug-last-03-climatologies-and-running-sums-keep-their-units.md) | climatologies and running sums kept their units | wrong answer | `system/test_flux_wording.py` | fixed |
+| [last-05](bug-last-05-a-word-for-soot-silences-carbon.md) | a word for soot silenced carbon | wrong answer | `system/test_flux_wording.py` | fixed |
+| [last-06](bug-last-06-a-files-sign-convention-is-ignored.md) | a file's sign convention was ignored | wrong answer | `system/test_flux_wording.py` | fixed |
+| [last-07](bug-last-07-a-sign-key-overrules-some-files.md) | a sign key overruled some of a wind's files | wrong answer | `system/test_dispersion_inputs.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -1123,3 +1127,4 @@ Worst class first. Each entry names its test in full.
 | [surge-02](bug-surge-02-the-view-never-settles-behind-a-bridge.md) | the view never settles behind a bridge | other promise | `bugs/surge-02-the-view-never-settles-behind-a-bridge.py` | open |
 | [surge-03](bug-surge-03-nodes-are-slow-to-find-a-mended-bridge.md) | nodes are slow to find a mended bridge | other promise | `sim/stories/overload_test.cpp` | fixed |
 | [vault-07](bug-vault-07-restore-floods-a-slow-link.md) | `restore` over 8 Mbit/s floods the link, and fails | other promise | none | fixed |
+| [last-04](bug-last-04-a-mean-of-daily-totals-is-refused.md) | a mean of daily totals was refused | other promise | `system/test_flux_wording.py` | fixed |
