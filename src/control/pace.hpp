@@ -1,6 +1,7 @@
 // Control's sense of time: how often it beats, how long it waits, and how far it trusts its own clock.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cereal/types/chrono.hpp>
 
@@ -33,7 +34,13 @@ struct Pace {
   // Long enough for the effects of an event to have been reported by everyone.
   Duration patience() const { return 3 * beat() + slack / 2; }
 
-  void serialize(auto& archive) { archive(nodes, busy, slack, strain, lag); }
+  // Received times are bounded, so that no multiple of one overflows.
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(nodes, busy, slack, strain, lag);
+    if constexpr (Archive::is_loading::value)
+      for (Duration* time : {&slack, &strain, &lag}) *time = std::clamp<Duration>(*time, 0s, 1h);
+  }
 };
 
 // Time that this node was awake to see. A pause or a leap of the clock counts as one stride, so a node
