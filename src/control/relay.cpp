@@ -57,8 +57,10 @@ void Relay::flush() {
   }
   flushed_at_ = clock_.now();
   std::vector<Report> reports;
-  for (auto& [node, held] : gathered_)
-    reports.emplace_back(std::move(held.first)).held += flushed_at_ - held.second;
+  for (auto& [node, held] : gathered_) {
+    Duration& waited = reports.emplace_back(std::move(held.first)).held;
+    waited = std::clamp<Duration>(waited, 0s, 1h) + (flushed_at_ - held.second);
+  }
   gathered_.clear();
   send_up_(std::move(reports));
 }

@@ -202,7 +202,8 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
 
   line.serial = report.serial;
   if (std::exchange(line.round, report.round) < report.round) {
-    detector_.answered(node, now - report.round - report.held);
+    const Duration since_pulse = now - std::clamp<Duration>(report.round, 0s, now);
+    detector_.answered(node, since_pulse - std::clamp<Duration>(report.held, 0s, 1h));
     line.window.on_answer(report.round);
     owes_orders_ |= !line.unsent.trace.empty();
   }
