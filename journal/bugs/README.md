@@ -1128,3 +1128,4 @@ Worst class first. Each entry names its test in full.
 | [surge-03](bug-surge-03-nodes-are-slow-to-find-a-mended-bridge.md) | nodes are slow to find a mended bridge | other promise | `sim/stories/overload_test.cpp` | fixed |
 | [vault-07](bug-vault-07-restore-floods-a-slow-link.md) | `restore` over 8 Mbit/s floods the link, and fails | other promise | none | fixed |
 | [last-04](bug-last-04-a-mean-of-daily-totals-is-refused.md) | a mean of daily totals was refused | other promise | `system/test_flux_wording.py` | fixed |
+| [wire-times](bug-wire-times-a-received-pace-overflows.md) | a received pace overflows a duration | other promise | `fuzz/running_nodes.cpp` | fixed |

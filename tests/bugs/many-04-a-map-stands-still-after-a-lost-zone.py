@@ -40,14 +40,14 @@ def standstill(folder, name, wind, more):
         folder,
         name,
         field={"files": [str(wind)], "wind": ["u", "v", "w"]},
-        particles={"count": 600000, "seed": 1, "region": [[0, 360], [-65, 65], [400, 800]]},
+        particles={"count": 1200000, "seed": 1, "region": [[0, 360], [-65, 65], [400, 800]]},
         time={"start": "2021-03-01T00:00:00Z", "runtime": "96h", "step": "3min", "record_every": "6h"},
         tuning={"leg_steps": 160},
     )
     file.write_text(file.read_text() + more)
     cluster = Zoned(folder / name, options=["--field-memory", "128MiB", "--particle-memory", "128MiB"]).form(NODES)
     job, began = cluster.submit(file), time.time()
-    need(until(lambda: (cluster.status(job).get("share_stepped") or 0) >= 0.2, 60), "the job did not begin")
+    need(until(lambda: (cluster.status(job).get("share_stepped") or 0) >= 0.1, 60), "the job did not begin")
     lost = range(5, NODES, ZONES)
     cluster.vanish(lost)
     need(until(lambda: cluster.absent() == len(lost), 40), "the zone was not called absent")
