@@ -189,22 +189,19 @@ void Dispatcher::bring_forth() {
   if (idle) busy_at_ = now;
 
   const auto here = scheduler_.oldest_windows();
-  std::map<std::uint32_t, std::uint32_t> horizons;
-  const auto is_due = [&](QueueKey key) {
-    const auto [horizon, is_first] = horizons.try_emplace(key.member, 0);
-    if (is_first) {
-      const auto own = here.find(key.member);
-      const auto nearby = exchange_.oldest_window_nearby(scheduler_.tag_of(key.member));
-      const auto everywhere = cluster_frontier_.find(key.member);
-      horizon->second = own != here.end() ? own->second : nearby ? *nearby : idle ? key.window : 0;
-      // A node that went by its own particles alone would run on into the future, and flood the others.
-      horizon->second = std::min(horizon->second, nearby.value_or(horizon->second));
-      if (everywhere != cluster_frontier_.end())
-        horizon->second = std::max(horizon->second, kit_.windows.containing(everywhere->second));
-    }
-    return key.window <= horizon->second + born_windows_ahead;
+  const auto last_due = [&](std::uint32_t member, std::uint32_t oldest_unborn) {
+    const auto own = here.find(member);
+    const auto nearby = exchange_.oldest_window_nearby(scheduler_.tag_of(member));
+    const auto everywhere = cluster_frontier_.find(member);
+    std::uint32_t horizon = own != here.end() ? own->second : nearby ? *nearby : idle ? oldest_unborn : 0;
+    // A node that went by its own particles alone would run on into the future, and flood the others.
+    horizon = std::min(horizon, nearby.value_or(horizon));
+    if (everywhere != cluster_frontier_.end())
+      horizon = std::max(horizon, kit_.windows.containing(everywhere->second));
+    return horizon + born_windows_ahead;
   };
-  unborn_.take_if(is_due, [&](QueueKey key, Pile particles) { released_.adopt(key, std::move(particles)); });
+  unborn_.take_until(last_due,
+                     [&](QueueKey key, Pile particles) { released_.adopt(key, std::move(particles)); });
 }
 
 void Dispatcher::place_from(Queues& pool, bool are_hops) {

@@ -62,6 +62,24 @@ class Queues {
     }
   }
 
+  // Likewise with each member's queues up to the window `last_of(member, its oldest window)`.
+  // It takes no time for the later ones.
+  void take_until(auto&& last_of, auto&& take_one) {
+    for (auto oldest = windows_.begin(); oldest != windows_.end();) {
+      const std::uint32_t member = oldest->first.first, last = last_of(member, oldest->first.second);
+      for (; oldest != windows_.end() && oldest->first <= std::pair(member, last);) {
+        const std::uint32_t window = oldest->first.second;
+        for (auto queue = queues_.lower_bound({window, member});
+             queue != queues_.end() && queue->first < QueueKey{window, member + 1};) {
+          const QueueKey key = queue->first;
+          take_one(key, take(queue++, bytes_));
+        }
+        oldest = windows_.upper_bound({member, window});
+      }
+      oldest = windows_.lower_bound({member + 1, 0});
+    }
+  }
+
   // Forgets up to `bytes` of the latest particles, but none that stay home. Returns how much that was.
   std::size_t shed(std::size_t bytes) {
     std::size_t gone = 0;
