@@ -33,6 +33,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       first_id_(static_cast<ParticleId>(range_.first % job.seeding.count)),
       leg_bytes_(job::leg_bytes(job)),
       seeds_(std::move(seeds)),
+      afoot_(range_.size()),
       last_closed_(now) {
   const std::size_t size = job.particle_bytes();
   TW_CHECK(seeds_.size() == range_.size() * size && first.leg < end_leg);
@@ -44,12 +45,15 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
     releases->last = std::max(releases->last, step);
     const std::uint32_t leg = job.leg_of(step);
     if (leg < first.leg || leg >= end_leg) continue;
-    ++released_in_[leg];
+    released_in_[leg].push_back(static_cast<std::uint32_t>(i));
+    last_release_leg_ = std::max(last_release_leg_, leg);
     release_seed(i, 0);
   }
   releases_ = std::move(releases);
 
-  auto before = std::make_shared<Arrivals>(range_.size(), checkpoint_bytes(job), job.leg_begin(first.leg));
+  for (ByteView rest = survivors; !rest.empty(); rest = rest.subspan(size))
+    afoot_.insert(job::ParticleView(rest.data()).trajectory() - range_.first);
+  auto before = std::make_shared<Arrivals>(afoot_, checkpoint_bytes(job), job.leg_begin(first.leg));
   Bytes saved;
   for (ByteView rest = survivors; !rest.empty(); rest = rest.subspan(size)) {
     const auto header = load<ParticleHeader>(rest.data());
@@ -64,10 +68,11 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
 }
 
 void Home::open_next(std::shared_ptr<const Arrivals> before, Instant now) {
-  const auto released = released_in_.find(next_.leg);
-  legs_.push_back(
-      {Leg(job_, next_, releases_, released == released_in_.end() ? 0 : released->second, std::move(before)),
-       now, std::vector(stretch_of(next_.leg, job_.leg_end(next_.leg)) + 1, Stretch{now})});
+  std::vector<std::uint32_t> released;
+  if (auto found = released_in_.extract(next_.leg)) released = std::move(found.mapped());
+  for (const std::uint32_t i : released) afoot_.insert(i);
+  legs_.push_back({Leg(job_, next_, releases_, released.size(), std::move(before), afoot_), now,
+                   std::vector(stretch_of(next_.leg, job_.leg_end(next_.leg)) + 1, Stretch{now})});
   ++next_.leg;
 }
 
@@ -79,7 +84,8 @@ std::size_t Home::held_bytes() const {
   const std::size_t before =
       !legs_.empty() && legs_.front().leg.before().alive() > 0 ? checkpoint_bytes(job_) : 0;
   const auto used = std::ranges::count_if(legs_, [](const OpenLeg& open) { return open.leg.has_results(); });
-  return seeds_.size() + range_.size() * ((presence_ ? 3 : 1) * sizeof(Step) + before + used * leg_bytes_);
+  const std::size_t steps = 1 + (presence_ ? 2 : 0) + (released_in_.empty() ? 0 : 1);
+  return seeds_.size() + range_.size() * (steps * sizeof(Step) + before + used * leg_bytes_);
 }
 
 Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
@@ -128,6 +134,7 @@ Result<> Home::take(const Bundle& bundle, std::uint32_t ahead_max, Instant now) 
     }
     case ResultKind::ending:
       return take_each(bundle, *leg, [&](std::size_t i, ByteView rest) {
+        afoot_.erase(i);
         return leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
       });
     case ResultKind::checkpoint:
@@ -219,8 +226,7 @@ Leg Home::close(Instant now) {
   keeps_losing_ &= legs_.front().attempts > 0;
   Leg closed = std::move(legs_.front().leg);
   legs_.pop_front();
-  released_in_.erase(closed.number());
-  if (released_in_.empty()) seeds_ = Bytes();
+  if (closed.number() >= last_release_leg_) seeds_ = Bytes();
   if (called_until_ && closed.number() >= *called_until_) {
     presence_.reset();
     called_until_.reset();

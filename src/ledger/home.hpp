@@ -121,7 +121,9 @@ class Home {
   Bytes released_;
   Bytes seeds_;  // until the last leg with a release is closed
   std::shared_ptr<const Releases> releases_;
-  std::map<std::uint32_t, std::size_t> released_in_;  // by leg
+  std::map<std::uint32_t, std::vector<std::uint32_t>> released_in_;  // by leg, until that is open
+  std::uint32_t last_release_leg_ = 0;
+  ParticleSet afoot_;  // those that begin in or before an open leg, and are not known to have ended
   std::deque<OpenLeg> legs_;
   std::optional<Step> last_sign_;  // since the last survey; most repeat it
   platform::Instant last_closed_;

@@ -24,26 +24,27 @@ std::size_t records_in_a_visit(const job::Job& job) {
 }  // namespace
 
 void Arrivals::add(std::size_t i, Step step, Ending ending, ByteView checkpoint) {
-  if (count_++ == 0) endings_.assign(particles_, none);
+  if (count_++ == 0) endings_.assign(roster_.particles(), none);
   endings_[i] = ending;
   if (ending != Ending::not_yet) {
-    if (!steps_) steps_ = std::make_unique_for_overwrite<Step[]>(particles_);
-    steps_[i] = step;
+    if (!steps_) steps_ = std::make_unique_for_overwrite<Step[]>(roster_.places());
+    steps_[roster_.place_of(i)] = step;
     return;
   }
   if (alive_++ == 0)
-    checkpoints_ = std::make_unique_for_overwrite<std::byte[]>(particles_ * checkpoint_bytes_);
-  copy_small(checkpoint, &checkpoints_[i * checkpoint_bytes_]);
+    checkpoints_ = std::make_unique_for_overwrite<std::byte[]>(roster_.places() * checkpoint_bytes_);
+  copy_small(checkpoint, &checkpoints_[roster_.place_of(i) * checkpoint_bytes_]);
 }
 
 std::size_t Arrivals::first_from(std::size_t i) const {
-  if (count_ == 0) return particles_;
-  if (count_ == particles_) return i;
+  const std::size_t particles = roster_.particles();
+  if (count_ == 0) return particles;
+  if (count_ == particles) return i;
   const auto* const bytes = reinterpret_cast<const std::byte*>(endings_.data());
-  for (; i + sizeof(std::uint64_t) <= particles_; i += sizeof(std::uint64_t))
+  for (; i + sizeof(std::uint64_t) <= particles; i += sizeof(std::uint64_t))
     if (const auto others = ~load<std::uint64_t>(bytes + i); others != 0)
       return i + std::countr_zero(others) / 8;
-  while (i < particles_ && endings_[i] == none) ++i;
+  while (i < particles && endings_[i] == none) ++i;
   return i;
 }
 
@@ -59,7 +60,7 @@ void Arrivals::write_particle(std::size_t i, Trajectory trajectory, std::byte* t
 }
 
 Leg::Leg(const job::Job& job, store::ChunkKey key, std::shared_ptr<const Releases> releases,
-         std::size_t released, std::shared_ptr<const Arrivals> before)
+         std::size_t released, std::shared_ptr<const Arrivals> before, const ParticleSet& candidates)
     : job_(&job),
       key_(key),
       record_bytes_(job.record_bytes()),
@@ -72,14 +73,14 @@ Leg::Leg(const job::Job& job, store::ChunkKey key, std::shared_ptr<const Release
       releases_(std::move(releases)),
       released_(released),
       before_(std::move(before)),
-      arrivals_(std::make_shared<Arrivals>(releases_->steps.size(), checkpoint_bytes(job), end_)),
+      arrivals_(std::make_shared<Arrivals>(candidates, checkpoint_bytes(job), end_)),
       rows_(divide_up(end_, every_) - first_row_ + 1) {}
 
 void Leg::allocate(std::size_t row) {
   const std::size_t band_rows = records_in_a_visit(*job_), first = row - row % band_rows;
   const std::size_t stride = std::min(band_rows, rows_.size() - first) * record_bytes_;
   std::unique_ptr<std::byte[]>& band = rows_[first].band;
-  if (!band) band = std::make_unique_for_overwrite<std::byte[]>(releases_->steps.size() * stride);
+  if (!band) band = std::make_unique_for_overwrite<std::byte[]>(arrivals_->roster().places() * stride);
   rows_[row].values = band.get() + (row - first) * record_bytes_;
   rows_[row].stride = stride;
   rows_[row].filled.resize(divide_up(releases_->steps.size(), 64));
@@ -102,6 +103,8 @@ std::optional<std::size_t> Leg::take_records(ParticleId first_id, ByteView items
     const Divisor by_every = by_every_;
     const Step begin = begin_, end = end_, every = every_, first_row = first_row_;
     const Step* const releases = releases_->steps.data();
+    const Roster& roster = arrivals_->roster();
+    const bool is_sparse = roster.is_sparse();
     const bool has_late_releases = releases_->last > begin;
     for (ByteView rest = items; rest.size() >= stride;) {
       std::array<Place, 2 * prefetched_items> places;
@@ -114,7 +117,7 @@ std::optional<std::size_t> Leg::take_records(ParticleId first_id, ByteView items
         const std::size_t i = load<ParticleId>(rest.data()) - first_id;
         const auto step = load<Step>(&rest[sizeof(ParticleId)]);
         __builtin_prefetch(rest.data() + KiB);
-        if (step < begin || step > end) return i;
+        if (step < begin || step > end || (is_sparse && !roster.has_place(i))) return i;
         const Step multiple = by_every.quotient(step);
         Row *row = rows + (multiple - first_row), *next = row;
         if (step != multiple * every) {
@@ -129,7 +132,8 @@ std::optional<std::size_t> Leg::take_records(ParticleId first_id, ByteView items
         }
         if (!row->values) [[unlikely]]
           allocate(row - rows);
-        places[count] = {row->values + i * row->stride, &row->filled[i / 64], i};
+        places[count] = {row->values + (is_sparse ? roster.place_of(i) : i) * row->stride,
+                         &row->filled[i / 64], i};
         __builtin_prefetch(places[count].values, 1);
         if (!std::has_single_bit(std::size_t{size})) __builtin_prefetch(places[count].values + size - 1, 1);
         __builtin_prefetch(places[count].word, 1);
@@ -184,8 +188,8 @@ Leg::Verdict Leg::take_arrival(std::size_t i, Step step, Ending ending, ByteView
          std::memcmp(checkpoint.data(), arrivals_->checkpoint(i).data(), sizeof(field::Vec)) == 0);
     return same ? Verdict::repeated : Verdict::differs;
   }
-  if (step < first_step(i) || step > end_ || ending > Ending::missing_data ||
-      (ending == Ending::not_yet) == checkpoint.empty())
+  if (!arrivals_->roster().has_place(i) || step < first_step(i) || step > end_ ||
+      ending > Ending::missing_data || (ending == Ending::not_yet) == checkpoint.empty())
     return Verdict::differs;
   arrivals_->add(i, step, ending, checkpoint);
   const auto [first_row, end_row] = rows_due(course_of(i));
@@ -242,9 +246,10 @@ bool Leg::has_heard_of(std::size_t i) const {
 [[gnu::always_inline]] inline bool Leg::gather(std::size_t i, std::span<const Row> rows, std::byte* to,
                                                auto record_bytes) const {
   constexpr std::size_t ahead_bytes = KiB;  // there are more rows than the processor follows by itself
+  const std::size_t place = arrivals_->roster().place_of(i);
   for (const Row& row : rows) {
     if (!row.has(i)) return false;
-    const std::byte* from = row.values + i * row.stride;
+    const std::byte* from = row.values + place * row.stride;
     __builtin_prefetch(from + ahead_bytes);
     copy_item(from, record_bytes, std::exchange(to, to + record_bytes));
   }

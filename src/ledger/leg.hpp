@@ -4,6 +4,7 @@
 
 #include "base/arithmetic.hpp"
 #include "ledger/results.hpp"
+#include "ledger/roster.hpp"
 #include "ledger/sum_message.hpp"
 #include "store/chunk.hpp"
 
@@ -16,23 +17,25 @@ Error differing_results(const job::Job& job, Trajectory trajectory, Step step);
 class Arrivals {
  public:
   // Checkpoints are all at the step `end`.
-  Arrivals(std::size_t particles, std::size_t checkpoint_bytes, Step end)
-      : particles_(particles), checkpoint_bytes_(checkpoint_bytes), end_(end) {}
+  Arrivals(const ParticleSet& candidates, std::size_t checkpoint_bytes, Step end)
+      : roster_(candidates), checkpoint_bytes_(checkpoint_bytes), end_(end) {}
 
-  // `checkpoint` is empty if the particle has ended.
+  const Roster& roster() const { return roster_; }
+  // The particle must have a place in the roster. `checkpoint` is empty if it has ended.
   void add(std::size_t i, Step step, job::Ending ending, ByteView checkpoint);
 
   bool has(std::size_t i) const { return count_ > 0 && endings_[i] != none; }
   bool is_alive(std::size_t i) const { return count_ > 0 && endings_[i] == job::Ending::not_yet; }
   // The first particle from `i` on that it has, or else the number of particles.
   std::size_t first_from(std::size_t i) const;
-  Step step(std::size_t i) const { return is_alive(i) ? end_ : steps_[i]; }
+  Step step(std::size_t i) const { return is_alive(i) ? end_ : steps_[roster_.place_of(i)]; }
   job::Ending ending(std::size_t i) const { return endings_[i]; }
   ByteView checkpoint(std::size_t i) const {
-    return {&checkpoints_[i * checkpoint_bytes_], checkpoint_bytes_};
+    return {&checkpoints_[roster_.place_of(i) * checkpoint_bytes_], checkpoint_bytes_};
   }
   [[gnu::always_inline]] void prefetch(std::size_t i) const {
     if (count_ > 0) __builtin_prefetch(&endings_[i], 1);
+    if (roster_.is_sparse()) return;
     if (count_ > alive_) __builtin_prefetch(&steps_[i], 1);
     if (!checkpoints_ || 2 * alive_ < count_) return;
     __builtin_prefetch(&checkpoints_[i * checkpoint_bytes_], 1);
@@ -47,11 +50,12 @@ class Arrivals {
  private:
   static constexpr auto none = job::Ending{0xff};
 
-  std::size_t particles_, checkpoint_bytes_, count_ = 0, alive_ = 0;
+  Roster roster_;
+  std::size_t checkpoint_bytes_, count_ = 0, alive_ = 0;
   Step end_;
-  std::unique_ptr<Step[]> steps_;  // of those that have ended
-  std::vector<job::Ending> endings_;
-  std::unique_ptr<std::byte[]> checkpoints_;
+  std::vector<job::Ending> endings_;          // by particle
+  std::unique_ptr<Step[]> steps_;             // by place, of those that have ended
+  std::unique_ptr<std::byte[]> checkpoints_;  // by place
 };
 
 // When a shard's particles are released.
@@ -62,9 +66,10 @@ struct Releases {
 
 class Leg {
  public:
-  // `released` of the shard's particles begin in this leg. `before` may still be filling.
+  // `released` of the shard's particles begin in this leg. `before` may still be filling. All that take
+  // part are among the `candidates`, so a result of any other particle differs.
   Leg(const job::Job& job, store::ChunkKey key, std::shared_ptr<const Releases> releases,
-      std::size_t released, std::shared_ptr<const Arrivals> before);
+      std::size_t released, std::shared_ptr<const Arrivals> before, const ParticleSet& candidates);
 
   std::uint32_t number() const { return key_.leg; }
   const Arrivals& before() const { return *before_; }
@@ -116,8 +121,8 @@ class Leg {
   // Rows that one visit fills form a band, in which each particle's records lie together.
   struct Row {
     std::unique_ptr<std::byte[]> band;  // in its first row
-    std::byte* values = nullptr;        // of the first particle
-    std::size_t stride = 0;             // from one particle to the next
+    std::byte* values = nullptr;        // at the first place of the roster
+    std::size_t stride = 0;             // from one place to the next
     std::vector<std::uint64_t> filled;  // a bit for each particle
     bool is_reached = false;            // by the records that are being taken
 

@@ -200,8 +200,10 @@ void Dispatcher::bring_forth() {
       horizon = std::max(horizon, kit_.windows.containing(everywhere->second));
     return horizon + born_windows_ahead;
   };
-  unborn_.take_until(last_due,
-                     [&](QueueKey key, Pile particles) { released_.adopt(key, std::move(particles)); });
+  unborn_.take_until(last_due, [&](QueueKey key, Pile particles) {
+    if (key.brick == any_brick) return sort_by_brick(kit_, key, std::move(particles), released_);
+    released_.adopt(key, std::move(particles));
+  });
 }
 
 void Dispatcher::place_from(Queues& pool, bool are_hops) {

@@ -1,10 +1,15 @@
 // Particles that homes have released, sorted by the queue in which each is to wait.
 #pragma once
 
+#include <limits>
+
 #include "traversal/kit.hpp"
 #include "traversal/queues.hpp"
 
 namespace tidewright::traversal {
+
+// The brick of a queue of unborn particles that have only been sorted by their window.
+constexpr field::BrickIndex any_brick = std::numeric_limits<field::BrickIndex>::max();
 
 struct Released {
   QueueKey key;
@@ -14,5 +19,7 @@ struct Released {
 
 // On any thread.
 std::vector<Released> sort_released(const Kit& kit, ByteView particles);
+// Adds the particles of a queue of `any_brick` to the queues of their bricks.
+void sort_by_brick(const Kit& kit, QueueKey key, Pile particles, Queues& into);
 
 }  // namespace tidewright::traversal

@@ -22,14 +22,16 @@ struct PartlyHeard {
     end = job.leg_end(1);
 
     const auto releases = std::make_shared<Releases>();
-    const auto before = std::make_shared<Arrivals>(count, checkpoint_bytes(job), begin);
+    ParticleSet all(count);
+    for (std::size_t i = 0; i < count; ++i) all.insert(i);
+    const auto before = std::make_shared<Arrivals>(all, checkpoint_bytes(job), begin);
     const Step latest = std::array{Step{0}, begin, end - 1}[below(3)];
     for (std::size_t i = 0; i < count; ++i) {
       const Step step = releases->steps.emplace_back(below(2) == 0 ? latest : below(latest + 1));
       releases->last = std::max(releases->last, step);
       if (step < begin) before->add(i, begin, Ending::not_yet, bytes_of(position));
     }
-    leg.emplace(job, store::ChunkKey{1, 0, 1}, releases, count - before->alive(), before);
+    leg.emplace(job, store::ChunkKey{1, 0, 1}, releases, count - before->alive(), before, all);
     for (std::size_t i = 0; i < count; ++i) hear_of(i, releases->steps[i]);
   }
 
