@@ -167,12 +167,23 @@ TEST_F(OneShard, ARecordTooManyDoesNotMakeUpForOneThatIsMissing) {
 TEST_F(OneShard, AParticleThatHasEndedDoesNotStandInForOneThatIsAlive) {
   begin();
   trace_first_leg(0);
+  record(1, 1, {12, 16, 20});
   record(1, 0, {0, 3});
   end(1, 0, 3, Ending::stopped);
-  record(1, 1, {12, 16, 20});
   pass(1, 1);
   EXPECT_EQ(seal(), 1U);
   EXPECT_TRUE(blames("not deterministic"));
+}
+
+TEST_F(OneShard, AParticleThatIsKnownToHaveEndedFailsTheJobWithItsNextRecord) {
+  begin();
+  trace_first_leg(0);
+  record(1, 0, {0, 3});
+  end(1, 0, 3, Ending::stopped);
+  record(1, 1, {12, 16, 20});
+  EXPECT_TRUE(blames("not deterministic"));
+  pass(1, 1);
+  EXPECT_EQ(seal(), 0U);
 }
 
 TEST_F(OneShard, ResultsOfParticlesAndLegsThatDoNotExistAreIgnored) {
