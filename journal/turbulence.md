@@ -41,7 +41,7 @@ Nor were NAME's scavenging coefficients found, so `washout` has no default. No c
   Now the speed fades as z/30 m, and forward the mass falls at v_s/30 m. The heaping and the loss cancel exactly, a backward run needs no loss, and the fall has a closed form for any step.
   Absorbing whole particles would be exact too, but fine dust would then deposit in rare lumps.
 - **Backward, the weight must follow ρ v_s,** which forward shows as crowding. Without that, a fall of 3.5 km was 27% out.
-- **Diffusion above the layer drained air into it,** since nothing came out: its share rose from 52% to 62% in four hours, at 2 m²/s. The top now mirrors from above too.
+- **Diffusion above the layer drained air into it,** since nothing came out: its share rose from 52% to 62% in four hours, at 2 m²/s. The top then mirrored from above too, [until slopes were tested](well-mixed-on-slopes.md).
 - **The density's slope was the adiabatic one,** which by arithmetic is 7% out across 2 km of isothermal air. It is now read from the field.
 
 ## Each test fails without its term

@@ -13,12 +13,10 @@ struct Parcel {
   double diameter = 0;            // m
   double dry = 0, wet = 0;        // kg/s, that the last step deposited
   std::array<float, 3> eddies{};  // turbulent velocities over their deviations; zeros until they are drawn
-  float depletion = 0;            // deposition has left exp(-depletion) of the mass
+  float deposited = 0;            // kg so far, without its sign
 };
 
 namespace detail {
-
-constexpr float depletion_max = 21;  // then the last billionth is deposited too, and the particle stops
 
 // Each Dispersion carries it, so a compiled physics holds these words just if it makes one.
 constexpr std::string_view dispersion_mark = "this physics has a tidewright::Dispersion";
@@ -57,20 +55,21 @@ inline Scavenging scavenging(const Parameters& parameters, const std::string& na
 // Parcels as the engine takes them, with their positions at the end of the step.
 struct alignas(64) Parcels {
   Vecs position, eddies;
-  Lanes<double> time, dt, mass, diameter, dry, wet, depletion;
+  Lanes<double> time, dt, mass, diameter, dry, wet, deposited;
   LaneMask lanes;
-  bool is_batch;  // or else there is one, in lane 0
+  LaneMask spent = 0;  // those that the step has left with no mass, and that are to stop
+  bool is_batch;       // or else there is one, in lane 0
   Random* randoms;
 
   void put(int i, const Vec& at, double end, double step, const Parcel& parcel) {
     for (int axis = 0; axis < 3; ++axis) position[axis][i] = at[axis], eddies[axis][i] = parcel.eddies[axis];
     time[i] = end, dt[i] = step;
-    mass[i] = parcel.mass, diameter[i] = parcel.diameter, depletion[i] = parcel.depletion;
+    mass[i] = parcel.mass, diameter[i] = parcel.diameter, deposited[i] = parcel.deposited;
   }
   Vec take(int i, Parcel& parcel) const {
     for (int axis = 0; axis < 3; ++axis) parcel.eddies[axis] = static_cast<float>(eddies[axis][i]);
     parcel.mass = mass[i], parcel.dry = dry[i], parcel.wet = wet[i];
-    parcel.depletion = static_cast<float>(depletion[i]);
+    parcel.deposited = static_cast<float>(deposited[i]);
     return {position[0][i], position[1][i], position[2][i]};
   }
 };
@@ -84,11 +83,20 @@ struct Dispersion {
   double density = 0, diameter = 0;  // kg/m3, and m for a particle that brings none; 0 for a gas
   detail::Input dry_velocity, surface_resistance, roughness;
   double gas_diffusivity = 0;  // m2/s
+  double mixing_time = 0;      // s, of a simple boundary layer
   detail::Input rain, convective_rain, rain_top, cloud_base;
   detail::Scavenging washout{}, rainout{}, snow_washout{}, snow_rainout{};
 
   explicit Dispersion(const Parameters& parameters) : diffusion(parameters) {
     read_turbulence(parameters), read_dry(parameters), read_wet(parameters);
+  }
+
+  // Call this if the physics also applies a BoundaryLayer with these parameters. Dry deposition then allows
+  // for the air that it brings to the ground during a step.
+  void allow_for_boundary_layer(const Parameters& parameters) {
+    if (is_turbulent() || !dry_velocity.exists()) return;
+    const BoundaryLayer layer(parameters);
+    if (layer.top.exists()) read_depth(parameters), mixing_time = layer.mixing_time;
   }
 
   bool is_turbulent() const { return heat_flux.exists(); }
@@ -115,7 +123,7 @@ struct Dispersion {
     one.put(0, p.position, p.time + dt, dt, p.state.parcel);
     field.disperse(*this, one);
     p.position = one.take(0, p.state.parcel);
-    if (p.state.parcel.depletion >= detail::depletion_max) p.stop();
+    if (one.spent != 0) p.stop();
   }
 
   template <class State>
@@ -126,7 +134,7 @@ struct Dispersion {
     field.disperse(*this, all);
     for (int i = 0; i < batch.size; ++i) {
       batch.set_position(i, all.take(i, batch.state[i].parcel));
-      if (batch.state[i].parcel.depletion >= detail::depletion_max) batch.stop(i);
+      if (all.spent >> i & 1) batch.stop(i);
     }
   }
 
@@ -140,6 +148,10 @@ struct Dispersion {
   }
 
  private:
+  void read_depth(const Parameters& parameters) {
+    depth = {parameters, parameters.has("boundary_layer") ? "boundary_layer" : "boundary_layer_height"};
+  }
+
   void read_turbulence(const Parameters& parameters) {
     using detail::require;
     stress_x = {parameters, "stress_x"}, stress_y = {parameters, "stress_y"};
@@ -150,7 +162,7 @@ struct Dispersion {
             "turbulence needs either stress_x and stress_y, or friction_velocity");
     require(heat_flux.exists(),
             "turbulence needs heat_flux; name the sensible one, or give 0 for neutral air");
-    depth = {parameters, parameters.has("boundary_layer") ? "boundary_layer" : "boundary_layer_height"};
+    read_depth(parameters);
     require(depth.exists(), "turbulence needs boundary_layer, or boundary_layer_height");
   }
 

@@ -74,6 +74,7 @@ def _dispersion(
     vertical_diffusivity: float | None = None,
     boundary_layer: str | None = None,
     boundary_layer_height: float | None = None,
+    mixing_time_s: float | None = None,
     stress_x: Input = None,
     stress_y: Input = None,
     friction_velocity: Input = None,
@@ -103,6 +104,7 @@ def _dispersion(
         vertical_diffusivity=vertical_diffusivity,
         boundary_layer=boundary_layer,
         boundary_layer_height=boundary_layer_height,
+        mixing_time_s=mixing_time_s,
         stress_x=stress_x,
         stress_y=stress_y,
         friction_velocity=friction_velocity,
@@ -134,7 +136,7 @@ dispersion = physics(
     eddy_u=0.0,
     eddy_v=0.0,
     eddy_w=0.0,
-    depletion=0.0,
+    depletion=0.0,  # tw::Parcel::deposited
 )
 
 

@@ -28,6 +28,7 @@ struct Dispersing {
   explicit Dispersing(const Parameters& parameters)
       : dispersion(parameters), convection(parameters), decay(parameters) {
     if (!dispersion.is_turbulent()) boundary_layer.emplace(parameters);
+    dispersion.allow_for_boundary_layer(parameters);
     detail::require(dispersion.settles() || !parameters.has("diameter"),
                     "diameter needs the particles' density too");
   }

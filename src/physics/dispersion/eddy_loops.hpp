@@ -159,8 +159,12 @@ class Walk {
   }
 
   void end(Walkers& all, std::ptrdiff_t i) {
-    for (int axis = 0; axis < 2; ++axis)
-      write(&all.moved[axis][i], drifts_[axis].draw(eddies_[axis], last_noise_));
+    for (int axis = 0; axis < 2; ++axis) {
+      const Drift& drift = drifts_[axis];
+      write(&all.moved[axis][i], drift.draw(eddies_[axis], last_noise_));
+      write(&all.variance[axis][i], drift.mean * drift.mean + drift.variance);
+      write(&all.covariance[axis][i], drift.mean * drift.memory + drift.covariance);
+    }
     for (int axis = 0; axis < 3; ++axis) write(&all.eddies[axis][i], eddies_[axis]);
     write(&all.height[i], z_), write(&all.seconds_low[i], low_), write(&all.sunk[i], sunk_);
   }

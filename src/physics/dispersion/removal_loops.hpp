@@ -61,3 +61,27 @@ inline Doubles particle_velocity(const Gas& air, Doubles friction, Doubles aerod
   const Doubles laminar = 1 / (friction * (power(kinematic / brownian, -2.0 / 3) + impaction));
   return 1 / (aerodynamic + laminar + aerodynamic * laminar * speed);
 }
+
+// How many mixings would refill the surface layer as well as these do together with diffusion, in a steady
+// state. `spread` is the diffusivity times the step, over the square of that layer's depth.
+inline Doubles with_diffusion(Doubles mixings, Doubles uptake, Doubles spread) {
+  const Doubles both = mixings + uptake,
+                depth = clamped(square_root(both / spread), all_of(1e-3), all_of(1e9));
+  const Doubles fading = detail::exp(clamped(-2 * depth, all_of(-50), Doubles{}));
+  const Doubles made_good = 1 / (depth * ((1 + fading) / (1 - fading) + square_root(both / mixings)));
+  return (mixings + made_good * uptake) / (1 - made_good);
+}
+
+// The exponent of a particle's loss to the ground, in a layer whose air is placed anew `mixings` times a step
+// on average. `share` of that air, which is under 1, is in the surface layer. A particle that stayed there
+// would lose `uptake`, and this one is there for the share `low` of the step. BoundaryLayer places a particle
+// once a step at most. With this loss, the layer still has the rate of decay and the profile that continuous
+// mixing would give it, however long the step is.
+inline Doubles mixed_loss(Doubles uptake, Doubles mixings, Doubles share, Doubles low) {
+  const Doubles product = 4 * mixings * uptake;
+  const Doubles root = square_root((mixings - uptake) * (mixings - uptake) + product * (1 - share));
+  const Doubles decay = product * share / (2 * (mixings + uptake + root));
+  const Doubles unmixed = (1 - detail::exp(clamped(-mixings, all_of(-50), Doubles{}))) / mixings;
+  const Doubles loss = decay + detail::log(1 + unmixed * (uptake * low - decay));
+  return loss > 0 ? loss : Doubles{};
+}

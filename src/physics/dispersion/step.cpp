@@ -3,6 +3,7 @@
 
 #include "base/vectors.hpp"
 #include "physics/calls/float_mode.hpp"
+#include "physics/dispersion/crossing.hpp"
 #include "physics/dispersion/weather.hpp"
 #include "physics/view/field_view.hpp"
 
@@ -16,6 +17,8 @@ constexpr double depth_min = 100, friction_min = 0.01;
 constexpr double surface_layer = 30;  // metres, from which dry deposition takes
 constexpr double height_min = 0.1;    // under which all is as it is there
 constexpr double rain_min = 0.01;     // mm/h
+constexpr double last_share = 1e-9;   // of what a particle has deposited, at which it deposits the rest
+constexpr double loss_max = 30;       // an exponent that leaves less than that
 
 // The particles of a batch that are in a boundary layer, side by side.
 struct alignas(64) Walkers {
@@ -25,8 +28,18 @@ struct alignas(64) Walkers {
   std::array<Lanes<float>, 3> eddies;
   std::array<Lanes<std::uint32_t>, 4> seeds;
   std::array<Lanes<float>, 2> moved;  // metres along the wind and across it
+  // Of those distances, over all first eddies. The covariance is with the last eddy.
+  std::array<Lanes<float>, 2> variance, covariance;
   Lanes<float> seconds_low, sunk;  // in the surface layer; the second is the settling speed times that time
   int count = 0;
+
+  bool has_the_layers_of(const Walkers& other) const {
+    for (int n = 0; n < count; ++n)
+      if (depth[n] != other.depth[n] || friction[n] != other.friction[n] ||
+          per_obukhov[n] != other.per_obukhov[n] || thinning[n] != other.thinning[n])
+        return false;
+    return true;
+  }
 
   void repeat_first(int i) {
     for (Lanes<float>* each : {&height, &depth, &friction, &per_obukhov, &seconds, &thinning, &fall,

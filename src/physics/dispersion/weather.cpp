@@ -10,6 +10,9 @@ namespace {
 
 using detail::OfAir;
 
+constexpr double slack = 1e-3;  // seconds, by which rounding may take a step past a snapshot
+constexpr double brief_seconds = 60, brief_pieces_max = 1024;
+
 void each_lane(LaneMask lanes, auto work) {
   for (; lanes != 0; lanes &= lanes - 1) work(std::countr_zero(lanes));
 }
@@ -25,7 +28,7 @@ Weather::Weather(const Field& field, const field::Description& description, Comp
       parcels_(parcels) {
   each_lane(parcels.lanes, [&](int i) {
     if (!(std::abs(parcels.dt[i]) < 1e9)) complaint.misuse("asked for a step whose length is NaN or vast");
-    middles_[i] = parcels.time[i] - parcels.dt[i] / 2;
+    seconds_left_[i] = std::abs(parcels.dt[i]);
   });
 }
 
@@ -102,30 +105,48 @@ void Weather::read_periods(const job::Reading& reading, LaneMask lanes, const La
   });
 }
 
-LaneMask Weather::cut(const detail::Input& input, LaneMask lanes, Piece& piece) {
-  constexpr double slack = 1e-3;  // seconds, by which rounding may take a step past a snapshot
-  const std::span<const double> times =
-      input.variable.empty() ? std::span<const double>() : description_.times;
-  const double lag = times.empty() ? 0 : reading_of(input).variable->lag.value_or(0);
-  LaneMask more = 0;
-  double begin = NAN, room = 0;  // most lanes share them
-  each_lane(lanes, [&](int i) {
-    double& left = piece.seconds_left[i];
-    const double whole = std::abs(parcels_.dt[i]), own = middles_[i] + whole / 2 - left;
-    if (std::exchange(begin, own) != own) {
-      const auto next = std::ranges::upper_bound(times, begin - lag + slack);
-      room = next == times.end() ? INFINITY : *next + lag - begin;
+double Weather::seconds_to_snapshot(const Dispersion& settings, double time, bool is_forward) {
+  const std::vector<double>& times = description_.times;
+  double nearest = INFINITY;
+  for (const detail::Input* input : settings.inputs()) {
+    if (input->variable.empty()) continue;
+    const double own = time - reading_of(*input).variable->lag.value_or(0);
+    if (is_forward) {
+      const auto next = std::ranges::upper_bound(times, own + slack);
+      if (next != times.end()) nearest = std::min(nearest, *next - own);
+    } else if (const auto next = std::ranges::lower_bound(times, own - slack); next != times.begin()) {
+      nearest = std::min(nearest, own - next[-1]);
     }
-    piece.seconds[i] = room > 0 && room < left - slack ? room : left;
-    piece.middles[i] = piece.seconds[i] == whole ? middles_[i] : begin + piece.seconds[i] / 2;
-    left -= piece.seconds[i];
+  }
+  return nearest;
+}
+
+LaneMask Weather::next_piece(const Dispersion& settings, LaneMask lanes, LaneMask brief) {
+  LaneMask more = 0;
+  std::pair<double, bool> last = {NAN, true};  // most lanes share their beginning and direction
+  double to_snapshot = 0;
+  each_lane(lanes, [&](int i) {
+    double& left = seconds_left_[i];
+    const double dt = parcels_.dt[i], begin = parcels_.time[i] - std::copysign(left, dt);
+    if (const std::pair own = {begin, dt > 0}; std::exchange(last, own) != own)
+      to_snapshot = seconds_to_snapshot(settings, begin, dt > 0);
+    const double longest =
+        brief >> i & 1 ? std::min(to_snapshot, std::max(brief_seconds, std::abs(dt) / brief_pieces_max))
+                       : to_snapshot;
+    const double seconds = longest > 0 && longest < left - slack ? longest : left;
+    pieces_[i] = std::copysign(seconds, dt);
+    middles_[i] = parcels_.time[i] - std::copysign(left - seconds / 2, dt);
+    left -= seconds;
     more |= LaneMask{left > 0} << i;
   });
   return more;
 }
 
-void Weather::input_at(const detail::Input& input, LaneMask lanes, const Lanes<double>& times,
-                       Lanes<double>& values) {
+LaneMask Weather::surely_above(LaneMask lanes, const Lanes<double>& heights) const {
+  return parcels_.is_batch ? field_.surely_above(lanes, parcels_.position, parcels_.time, heights) : 0;
+}
+
+void Weather::input(const detail::Input& input, LaneMask lanes, Lanes<double>& values) {
   if (lanes == 0) return;
   if (input.variable.empty()) {
     if (const std::string why = job::why_not_a_value_of(input.parameter, input.number); !why.empty())
@@ -133,8 +154,8 @@ void Weather::input_at(const detail::Input& input, LaneMask lanes, const Lanes<d
     return values.fill(input.number);
   }
   const job::Reading reading = reading_of(input);
-  reading.has_periods ? read_periods(reading, lanes, times, values)
-                      : scalar(input.variable, lanes, times, values);
+  reading.has_periods ? read_periods(reading, lanes, middles_, values)
+                      : scalar(input.variable, lanes, middles_, values);
   const job::InputKind& kind = *reading.kind;
   each_lane(lanes, [&](int i) {
     const double value = reading.factor * values[i];
@@ -150,12 +171,12 @@ void Weather::diffuse(LaneMask lanes, const Diffusion& diffusion) const {
   if (lanes == 0) return;
   if (!parcels_.is_batch) {
     Vec position = lane_of(parcels_.position, 0);
-    diffusion.apply(position, parcels_.time[0], field_, parcels_.dt[0], *parcels_.randoms);
+    diffusion.apply(position, parcels_.time[0], field_, pieces_[0], *parcels_.randoms);
     return set_lane(parcels_.position, 0, position);
   }
   alignas(64) Lanes<double> across, upward;
   detail::fill(across, diffusion.horizontal), detail::fill(upward, diffusion.vertical);
-  Diffusion::apply(lanes, parcels_.position, parcels_.time, field_, parcels_.dt, across, upward,
+  Diffusion::apply(lanes, parcels_.position, parcels_.time, field_, pieces_, across, upward,
                    parcels_.randoms);
 }
 

@@ -19,21 +19,18 @@ class Weather {
   // is the standard atmosphere.
   void air(detail::OfAir question, LaneMask lanes, const Vecs& at, Lanes<double>& values) const;
   void wind(LaneMask lanes, Vecs& winds) const;
-  // Under each particle, in the middle of the step, and in the units of its job::InputKind.
-  void input(const detail::Input& input, LaneMask lanes, Lanes<double>& values) {
-    input_at(input, lanes, middles_, values);
-  }
-  void input_at(const detail::Input& input, LaneMask lanes, const Lanes<double>& times,
-                Lanes<double>& values);
+  // Under each particle, in the middle of its piece, and in the units of its job::InputKind.
+  void input(const detail::Input& input, LaneMask lanes, Lanes<double>& values);
+  // Some of the lanes that are well above these heights. Which ones must not change a result.
+  LaneMask surely_above(LaneMask lanes, const Lanes<double>& heights) const;
 
-  // Of each step, cut at an input's snapshots. A lane's pieces add up to its step.
-  struct alignas(64) Piece {
-    Lanes<double> middles, seconds, seconds_left;
-  };
-  // Takes the next piece from `seconds_left`, and returns the lanes that have more.
-  LaneMask cut(const detail::Input& input, LaneMask lanes, Piece& piece);
+  // A step is taken in pieces, in the order of its time. None holds a snapshot of any input, and those of the
+  // `brief` lanes are short. This begins each lane's next piece, and returns the lanes that have another.
+  LaneMask next_piece(const Dispersion& settings, LaneMask lanes, LaneMask brief);
+  const Lanes<double>& pieces() const { return pieces_; }  // seconds, with the step's sign
   void diffuse(LaneMask lanes, const Diffusion& diffusion) const;
 
+  bool has_air() const { return field_.has_air(); }
   double degrees_per_metre() const { return detail::Engine::degrees_per_metre(field_); }
   double pascals_per_unit() const { return description_.vertical.pascals_per_unit; }
   bool is_z_a_pressure() const { return pascals_per_unit() != 0; }
@@ -41,6 +38,7 @@ class Weather {
 
  private:
   job::Reading reading_of(const detail::Input& input);
+  double seconds_to_snapshot(const Dispersion& settings, double time, bool is_forward);
   void scalar(std::string_view name, LaneMask lanes, const Lanes<double>& times, Lanes<double>& values) const;
   void read_periods(const job::Reading& reading, LaneMask lanes, const Lanes<double>& when,
                     Lanes<double>& values) const;
@@ -50,7 +48,7 @@ class Weather {
   Complaint& complaint_;
   std::vector<job::Reading>& readings_;
   detail::Parcels& parcels_;
-  alignas(64) Lanes<double> middles_{};
+  alignas(64) Lanes<double> middles_{}, pieces_{}, seconds_left_{};
 };
 
 }  // namespace tidewright::physics

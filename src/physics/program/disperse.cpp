@@ -14,9 +14,11 @@ namespace {
 class Settings {
  public:
   explicit Settings(const std::string& text) try : holder_(parameters_in(text)), dispersion_(parameters_) {
-    // Another step may take the boundary layer.
+    // Another step may take the boundary layer, and check_dispersions() sees that one does.
+    dispersion_.allow_for_boundary_layer(parameters_);
     for (const auto& [name, value] : holder_.parameters)
-      if (!parameters_.asked().contains(name) && !name.starts_with("boundary_layer"))
+      if (!parameters_.asked().contains(name) && !name.starts_with("boundary_layer") &&
+          name != "mixing_time_s")
         throw std::invalid_argument(name + " has no use here; remove it");
   } catch (const std::exception& error) {
     throw Complaint::Misuse{fmt::format("cannot disperse: {}", error.what())};
@@ -65,7 +67,7 @@ void disperse(Context& context, const Call& call, Register* registers, LaneMask 
   detail::Parcels all{
       .lanes = lanes, .is_batch = context.is_batch, .randoms = &context.bunch->randoms[context.first]};
   const std::array arguments = {&all.position[0], &all.position[1], &all.position[2], &all.eddies[0],
-                                &all.eddies[1],   &all.eddies[2],   &all.mass,        &all.depletion,
+                                &all.eddies[1],   &all.eddies[2],   &all.mass,        &all.deposited,
                                 &all.diameter,    &all.time,        &all.dt};
   for (std::size_t n = 0; n < arguments.size(); ++n) *arguments[n] = registers[call.from[n]].real;
   const Dispersion& dispersion = settings_of(context.program->texts[call.text]).dispersion();
@@ -76,10 +78,8 @@ void disperse(Context& context, const Call& call, Register* registers, LaneMask 
   context.field->disperse(dispersion, all);
   for (std::size_t n = 0; n < 8; ++n) registers[call.to[n]].real = *arguments[n];
   registers[call.to[8]].real = all.dry, registers[call.to[9]].real = all.wet;
-  for (; lanes != 0; lanes &= lanes - 1) {
-    const int i = std::countr_zero(lanes);
-    if (all.depletion[i] >= detail::depletion_max) context.bunch->stopped[context.first + i] = true;
-  }
+  for (LaneMask left = all.spent; left != 0; left &= left - 1)
+    context.bunch->stopped[context.first + std::countr_zero(left)] = true;
 }
 
 // A part of a walk is seldom shorter than a second.

@@ -1,5 +1,5 @@
 // tw::Dispersion for a program. The call's text is its parameters, as JSON. Its arguments are x, y and z, the
-// three eddies, the mass, the depletion, the diameter, the time at the step's end, and dt. Its results are
+// three eddies, the mass, the deposit, the diameter, the time at the step's end, and dt. Its results are
 // the first eight of those, and the dry and the wet rate.
 #pragma once
 
