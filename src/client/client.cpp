@@ -11,6 +11,7 @@
 #include "client/room.hpp"
 #include "control/keys.hpp"
 #include "job/urls.hpp"
+#include "job/width.hpp"
 #include "physics/seed_sample.hpp"
 #include "platform/real/objects/sealed_urls.hpp"
 
@@ -198,7 +199,7 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   if (shape->nodes < submission.job.copies)
     return unavailable(control::too_few_nodes_for(submission.job.copies, shape->nodes));
   submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
-  TW_TRY(job::complete_plan(submission.job, *shape));
+  TW_TRY(job::plan_on(submission.job, *shape));
   TW_TRY(job::check_secrets_can_be_hidden(submission.job));
   const auto sealed = [&](job::Job job) {
     job::hide_parameters(

@@ -80,10 +80,11 @@ struct Directive {
   std::uint64_t base = 0;       // it needs the news since this version
   std::vector<JobId> definitions;
   Orders orders;
-  std::vector<std::uint32_t> cuts_held;  // like Beat::traced: it has been sent all cuts up to that version
+  // The traced jobs in which it has a part. It has been sent all cuts of each up to that version.
+  std::map<JobId, std::uint32_t> jobs;
 
   void serialize(auto& archive) {
-    archive(node, incarnation, serial, inventory, base, definitions, orders, cuts_held);
+    archive(node, incarnation, serial, inventory, base, definitions, orders, jobs);
   }
 };
 
@@ -94,7 +95,7 @@ struct Traced {
   void serialize(auto& archive) { archive(status, pulse); }
 };
 
-// The part of a pulse that is the same for every node.
+// The part of a pulse that its nodes have in common.
 struct Beat {
   Epoch epoch = 0;
   std::uint64_t coordinator = 0;  // its incarnation
@@ -104,7 +105,7 @@ struct Beat {
   bool yielding = false;       // the coordinator would like to be replaced
   bool informed = true;        // or else it may not yet know of a repair that is under way
   bool knows_jobs = true;      // or else disks are awaited, and what the bulletin says of jobs may be old
-  std::vector<Traced> traced;  // the jobs that every node should have started
+  std::vector<Traced> traced;  // the jobs that the pulse's directives name
 
   void serialize(auto& archive) {
     archive(epoch, coordinator, round, pace, side, yielding, informed, knows_jobs, traced);

@@ -14,7 +14,7 @@ class Tracer {
   virtual ~Tracer() = default;
   // Versions only rise. The first call comes before any other, and `self` never changes.
   virtual void set_view(std::shared_ptr<const membership::View> view, NodeId self) = 0;
-  // Every node is told of each job that needs tracing, and when it no longer does. A job may start
+  // A node is told of each traced job in which it has a part, and when that ends. A job may start
   // again after it was stopped, to repair it.
   virtual void start(JobId id, job::SharedJob job) = 0;
   virtual void stop(JobId id) = 0;

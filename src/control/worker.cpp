@@ -12,7 +12,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
     const auto found = pulse.definitions.find(id);
     if (found != pulse.definitions.end() && !started_.contains(id)) remember(id, found->second);
   }
-  start_and_stop(pulse.beat);
+  start_and_stop(pulse.beat, directive);
   release_inventory(pulse.beat);
   if (std::exchange(erased_as_of_, bulletin_.version()) != bulletin_.version()) erase_deleted();
   count_noted();
@@ -69,11 +69,12 @@ void Worker::remember(JobId id, ByteView definition) {
   }
 }
 
-void Worker::start_and_stop(const Beat& beat) {
+void Worker::start_and_stop(const Beat& beat, const Directive& directive) {
   // To stop a repair loses all that it has traced.
   std::erase_if(repairs_, [&](JobId job) { return beat.informed || bulletin_.is_deleted(job); });
   std::set<JobId> wanted(repairs_.begin(), repairs_.end());
   for (const Traced& each : beat.traced) {
+    if (!directive.jobs.contains(each.status.id)) continue;  // a relay has its whole group's
     const bool is_repair = each.status.state == JobState::repairing || each.status.state == JobState::done;
     if (wanted.insert(each.status.id).second && is_repair) repairs_.push_back(each.status.id);
   }

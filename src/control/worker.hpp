@@ -32,7 +32,7 @@ class Worker {
 
  private:
   void remember(JobId id, ByteView definition);
-  void start_and_stop(const Beat& beat);
+  void start_and_stop(const Beat& beat, const Directive& directive);
   void trace(ledger::TraceOrder order);
   void erase_deleted();
   void count_noted();

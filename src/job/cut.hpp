@@ -3,9 +3,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/seats.hpp"
 #include "field/brick.hpp"
+#include "job/sector.hpp"
 
 namespace tidewright::job {
 
@@ -86,8 +88,9 @@ struct PoolNews {
   // `cuts` bring a node that has any version from `since` on to `version`.
   std::uint32_t since = 0, version = 0;
   std::vector<Cut> cuts;
+  std::optional<Sector> sector;  // unless a new coordinator has yet to learn it
 
-  void serialize(auto& archive) { archive(pools, joined, since, version, cuts); }
+  void serialize(auto& archive) { archive(pools, joined, since, version, cuts, sector); }
 };
 
 // One node's work for one member. Seconds are of one of its threads. "Lately" is a few beats.
@@ -126,9 +129,10 @@ struct Workload {
   float availability = 1;  // see node::Availability
   bool shares_wind =
       false;  // with other jobs, now or through its disk cache, so owners must be the fixed ones
+  std::optional<Sector> sector;  // the last that it heard
 
   void serialize(auto& archive) {
-    archive(cut, settled, members, moving_s, stepping_s, straying_s, availability, shares_wind);
+    archive(cut, settled, members, moving_s, stepping_s, straying_s, availability, shares_wind, sector);
   }
 };
 

@@ -184,6 +184,12 @@ struct BrickGrid {
 // How the work is cut up. It is fixed at submission, and no record depends on it.
 // A job file's [tuning] may give any part; what is left at 0 is chosen to suit the cluster.
 struct Plan {
+  // Smaller pools differ more in speed and work. In larger ones, more nodes wait for the one that is in
+  // trouble.
+  static constexpr std::uint32_t usual_pool_nodes = 32;
+  // A job gets nodes enough to be stepped in this time. To start and end it takes as long.
+  static constexpr double narrow_job_s = 2;
+
   field::BrickShape bricks;
   std::uint32_t shard_size = 0;  // trajectories; a member's last shard may have fewer
   Step leg_steps = 0;
@@ -196,6 +202,7 @@ struct Plan {
   std::uint32_t round_legs = 0;      // unless 0, shards take turns, and stop after so many legs for the sums
   bool packs_slices = false;         // versions before 0.11.0 cannot read those
   std::uint32_t pool_nodes = 0;      // about how many nodes share members; 0 for the usual number
+  std::uint32_t nodes = 0;           // on which it begins, if it is narrow; 0 for all
 
   void fields(auto& visit) {
     visit(1, bricks);
@@ -210,6 +217,7 @@ struct Plan {
     visit(10, packs_slices);
     visit(100, round_legs);
     visit(101, pool_nodes);
+    visit(110, nodes);
   }
 };
 

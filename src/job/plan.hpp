@@ -12,9 +12,11 @@ struct ClusterShape {
   std::uint64_t particle_memory_bytes = 256 * MiB;  // likewise
   // Of all nodes together, also those that are away or draining; 0 for just these.
   std::uint64_t all_particle_memory_bytes = 0;
+  bool has_disk_cache = false;  // on any node
 
   void serialize(auto& archive) {
-    archive(nodes, threads, field_memory_bytes, particle_memory_bytes, all_particle_memory_bytes);
+    archive(nodes, threads, field_memory_bytes, particle_memory_bytes, all_particle_memory_bytes,
+            has_disk_cache);
   }
 };
 

@@ -7,10 +7,6 @@
 namespace tidewright::placement {
 namespace {
 
-// Smaller pools differ more in speed and work. In larger ones, more nodes wait for the one that is in
-// trouble.
-constexpr std::uint32_t usual_pool_nodes = 32;
-
 Seats seats_of(const membership::View& view) {
   return view.seats.dealt > 0 ? view.seats : Seats::in_order(view.members.size());
 }
@@ -19,15 +15,27 @@ Seats seats_of(const membership::View& view) {
 std::uint32_t count_pools(const job::Job& outline, std::uint32_t seats) {
   const std::uint32_t asked = outline.plan.pool_nodes;
   if (asked == 0 && !outline.plan.grid.has_owners()) return 1;
-  return std::clamp<std::uint64_t>(divide_up(seats, asked > 0 ? asked : usual_pool_nodes), 1U,
+  return std::clamp<std::uint64_t>(divide_up(seats, asked > 0 ? asked : job::Plan::usual_pool_nodes), 1U,
                                    outline.teams());
 }
 
 }  // namespace
 
-Pool Pool::of_all(std::uint32_t places, const membership::View& view) {
+Pool Pool::of_all(std::uint32_t places, const membership::View& view, job::Sector sector) {
   Pool all{Seats::in_order(view.members.size()).holders, seats_of(view), places, std::vector(places, 0U)};
   std::iota(all.places.begin(), all.places.end(), 0);
+  if (sector.is_whole()) return all;
+  Seats inside;
+  for (std::size_t seat = 0; seat < all.seats.holders.size(); ++seat) {
+    if (!sector.has_seat(seat)) continue;
+    inside.holders.push_back(all.seats.holders[seat]);
+    inside.dealt += seat < all.seats.dealt ? 1 : 0;
+  }
+  if (inside.dealt == 0) return all;
+  all.seats = std::move(inside);
+  all.nodes = all.seats.holders;
+  std::erase_if(all.nodes, [&](NodeId node) { return node >= view.members.size(); });
+  std::ranges::sort(all.nodes);
   return all;
 }
 
@@ -36,8 +44,10 @@ std::uint32_t Pool::rank_of(std::uint32_t member) const {
          (std::ranges::lower_bound(places, member % all_places) - places.begin());
 }
 
-Pools::Pools(const job::Job& outline, const membership::View& view, std::span<const std::uint32_t> joined) {
-  const Seats seats = seats_of(view);
+Pools::Pools(const job::Job& outline, const membership::View& view, std::span<const std::uint32_t> joined,
+             job::Sector sector)
+    : all_(Pool::of_all(outline.teams(), view, sector)) {
+  const Seats& seats = all_.seats;
   const std::uint32_t places = outline.teams(), count = count_pools(outline, seats.dealt);
   const auto taken_in = [&](std::uint32_t pool) {
     return joined.size() == count ? joined[pool] % count : pool;
@@ -56,7 +66,7 @@ Pools::Pools(const job::Job& outline, const membership::View& view, std::span<co
     its.dealt += seat < seats.dealt ? 1 : 0;
     if (seats.holders[seat] < of_node_.size()) of_node_[seats.holders[seat]] = of_seat(seat);
   }
-  for (NodeId node = 0; node < of_node_.size(); ++node) pools_[of_node_[node]].nodes.push_back(node);
+  for (const NodeId node : all_.nodes) pools_[of_node_[node]].nodes.push_back(node);
 }
 
 }  // namespace tidewright::placement

@@ -41,11 +41,14 @@ Router::Router(const job::Job& job, const exchange::Exchange& exchange, std::mt1
 void Router::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   view_ = std::move(view);
   self_ = self;
-  pools_ = Pools(job_, *view_, joined_);
+  pools_ = Pools(job_, *view_, joined_, sector_);
 }
 
-void Router::set_joined(const std::vector<std::uint32_t>& joined) {
-  if (std::exchange(joined_, joined) != joined) pools_ = Pools(job_, *view_, joined_);
+void Router::set_pools(const std::vector<std::uint32_t>& joined, job::Sector sector) {
+  if (joined_ == joined && sector_ == sector) return;
+  joined_ = joined;
+  sector_ = sector;
+  pools_ = Pools(job_, *view_, joined_, sector_);
 }
 
 void Router::set_cut(job::Cut cut) {

@@ -40,7 +40,7 @@ class Router {
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   void set_load_us(double load_us) { load_us_ = load_us; }
-  void set_joined(const std::vector<std::uint32_t>& joined);  // as Pools takes it
+  void set_pools(const std::vector<std::uint32_t>& joined, job::Sector sector);  // as Pools takes them
   const Pools& pools() const { return pools_; }
   std::uint32_t own_pool() const { return pools_.of_node(self_); }
   // It takes the place of its pool's last one.
@@ -101,6 +101,7 @@ class Router {
   NodeId self_ = no_node;
   Pools pools_;
   std::vector<std::uint32_t> joined_;
+  job::Sector sector_;
   std::map<std::uint32_t, std::shared_ptr<const job::Cut>> cuts_;  // by member
   bool is_passed_over_ = false;
   boost::unordered_flat_map<std::uint64_t, Stream> streams_;  // by member and brick

@@ -121,6 +121,11 @@ void Fetcher::close(JobId job) {
   std::erase_if(resting_, [&](const Need& need) { return job_of(*need.fetch) == nullptr; });
 }
 
+void Fetcher::set_sector(JobId id, job::Sector sector) {
+  jobs_.at(id).shelf->sector = sector;
+  note_readers();
+}
+
 // A node that is passed over may take seconds to answer what it has been asked already.
 void Fetcher::set_spans(JobId id, Spans spans, std::span<const NodeId> passed_over) {
   Job& job = jobs_.at(id);

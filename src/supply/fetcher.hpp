@@ -24,6 +24,7 @@ class Fetcher final : private SlabServer::Asker,
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
   bool shares_wind(JobId job) const { return jobs_.at(job).shares_wind; }
+  void set_sector(JobId job, job::Sector sector);
   void set_spans(JobId job, Spans spans, std::span<const NodeId> passed_over);
   void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
 
@@ -67,8 +68,8 @@ class Fetcher final : private SlabServer::Asker,
   };
   struct Job {
     std::shared_ptr<Shelf> shelf;
-    Readers readers{*shelf->job};
-    FormerReaders formers{*shelf->job};
+    Readers readers{*shelf->job, shelf->sector};
+    FormerReaders formers{*shelf->job, shelf->sector};
     std::vector<Wanted> wanted;                                  // in this turn
     std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;   // by their first bricks
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member

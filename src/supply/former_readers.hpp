@@ -12,7 +12,8 @@ namespace tidewright::supply {
 class FormerReaders {
  public:
   // It refers to the job.
-  explicit FormerReaders(const job::Job& job) : job_(job), readers_(job) {}
+  explicit FormerReaders(const job::Job& job, const job::Sector& sector = job::whole_cluster)
+      : job_(job), readers_(job, sector) {}
 
   // Call it whenever either may have changed.
   void note(const membership::View& view, const Spans& spans, platform::Instant now);

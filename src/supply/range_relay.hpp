@@ -32,7 +32,7 @@ class RangeRelay final : private RangeAskers {
  private:
   struct Job {
     std::shared_ptr<Shelf> shelf;
-    Readers readers{*shelf->job};
+    Readers readers{*shelf->job, shelf->sector};
   };
   struct Sent {
     JobId job;

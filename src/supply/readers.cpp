@@ -27,7 +27,8 @@ std::uint64_t mix(std::uint64_t seed, std::uint64_t value) {
 
 }  // namespace
 
-Readers::Readers(const job::Job& job) : job_(job), field_(job.field), grid_(job.plan.grid) {
+Readers::Readers(const job::Job& job, const job::Sector& sector)
+    : job_(job), sector_(sector), field_(job.field), grid_(job.plan.grid) {
   for (const field::Variable& variable : field_.variables)
     name_hashes_.push_back(XXH3_64bits(variable.name.data(), variable.name.size()));
 }
@@ -125,14 +126,13 @@ std::array<std::uint32_t, 2> Readers::strip_around(field::SlabKey slab) const {
 // Members that are stored together may be of several pools, so those are read by any nodes.
 const job::Ownership& Readers::first_owners(std::uint32_t member, std::uint32_t together,
                                             const membership::View& view) const {
-  if (std::exchange(version_, view.version) != view.version) {
-    pools_ = placement::Pools(job_, view);
+  if (const std::pair basis{view.version, sector_}; std::exchange(basis_, basis) != basis) {
+    pools_ = placement::Pools(job_, view, {}, sector_);
     first_owners_.clear();
   }
   const auto [owners, is_new] = first_owners_.try_emplace({member % job_.teams(), together});
   if (!is_new) return owners->second;
-  const placement::Pool pool =
-      together == 1 ? pools_[pools_.of_member(member)] : placement::Pool::of_all(job_.teams(), view);
+  const placement::Pool& pool = together == 1 ? pools_[pools_.of_member(member)] : pools_.all();
   return owners->second = {pool.seats, pool.first_spans().span_of(pool.rank_of(member), together)};
 }
 

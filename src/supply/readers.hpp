@@ -17,10 +17,10 @@ namespace tidewright::supply {
 
 using Spans = std::map<std::uint32_t, job::Ownership>;  // by member
 
-// It refers to the job.
+// It refers to the job, and to its sector, which may change.
 class Readers {
  public:
-  explicit Readers(const job::Job& job);
+  explicit Readers(const job::Job& job, const job::Sector& sector = job::whole_cluster);
 
   // The first choice among the nodes that are present, other than `avoided`. no_node if there is none.
   // Members that `spans` lacks have their first ones. No two views may have the same version, unless they
@@ -50,11 +50,12 @@ class Readers {
   std::uint64_t turn_of(const field::Slabs& slabs, double nodes) const;
 
   const job::Job& job_;
+  const job::Sector& sector_;
   const field::Description& field_;
   const job::BrickGrid& grid_;
   std::vector<std::uint64_t> name_hashes_;  // by variable
-  // These follow from the view of this version.
-  mutable std::optional<std::uint64_t> version_;
+  // These follow from the view of this version, and this sector.
+  mutable std::optional<std::pair<std::uint64_t, job::Sector>> basis_;
   mutable placement::Pools pools_;
   mutable std::map<std::pair<std::uint32_t, std::uint32_t>, job::Ownership>
       first_owners_;  // by place and count

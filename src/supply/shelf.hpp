@@ -53,6 +53,7 @@ class Shelf {
   const platform::Clock& clock;
   platform::Objects& objects;
   StoreLine line{clock};
+  job::Sector sector;  // only the event loop uses it
 
   // These are set before the shelf is shared.
   std::shared_ptr<BrickCache> cache;

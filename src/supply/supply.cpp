@@ -135,6 +135,10 @@ class Supply::Parts::Handle final : public JobSupply {
     if (shelf_->dataset) parts_.fetcher.set_oldest(shelf_->id, member, snapshot);
   }
 
+  void set_sector(job::Sector sector) override {
+    if (shelf_->dataset) parts_.fetcher.set_sector(shelf_->id, sector);
+  }
+
   // A later job must find a slab in the disk cache of the node that it asks.
   void set_spans(Spans spans, std::span<const NodeId> passed_over) override {
     if (shelf_->dataset && !parts_.settings.has_disk_cache)

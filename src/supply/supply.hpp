@@ -93,7 +93,8 @@ class JobSupply {
   // Nothing, if it needs none.
   virtual void set_oldest(std::uint32_t member, std::optional<std::uint32_t> snapshot) = 0;
 
-  // A hint for choosing readers, from a cut.
+  // Hints for choosing readers, from the coordinator.
+  virtual void set_sector(job::Sector sector) = 0;
   virtual void set_spans(Spans spans, std::span<const NodeId> passed_over) = 0;
   // With another job, now or through the disk cache. The readers are then the fixed ones, whatever a cut
   // says.

@@ -23,7 +23,7 @@ void Answerer::set_view(std::shared_ptr<const membership::View> view) {
     const membership::Member &was = before->members[node], &is = view_->members[node];
     // A gateway may be of any pool.
     if (view_->has_lost(node, *before) || (before->alive(node) && is.absences > was.absences))
-      wants_another_ |= node_.dispatcher.pools().of_node(node) == own_pool() || node_.exchange.has_relayed();
+      wants_another_ |= node_.dispatcher.own_pool().has(node) || node_.exchange.has_relayed();
     if (node != self_ && is.incarnation != was.incarnation) restarted.push_back(node);
   }
   if (view_->members[self_].absences > before->members[self_].absences) {

@@ -47,11 +47,10 @@ Dispatcher::Dispatcher(const Kit& kit, platform::Platform platform, exchange::Ex
 
 void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   self_ = self;
-  nodes_ = view->members.size();
-  scheduler_.set_nodes(nodes_);
   unconfirmed_.set_view(view, self, displaced_);
   const bool turns_slow = std::exchange(is_present_, view->present(self)) && !is_present_;
   router_.set_view(std::move(view), self);
+  scheduler_.set_nodes(nodes());
   if (turns_slow && kit_.from_files()) pass_on(true);
 }
 
@@ -59,7 +58,11 @@ void Dispatcher::hear(const job::Pulse& pulse) {
   unconfirmed_.forget_confirmed();
   cluster_frontier_ = pulse.occupancy.frontier();
   const job::PoolNews& news = pulse.pools;
-  router_.set_joined(news.joined);
+  if (news.sector) {
+    router_.set_pools(news.joined, *news.sector);
+    if (std::exchange(sector_, news.sector) != news.sector) scheduler_.set_sector(*news.sector);
+    scheduler_.set_nodes(nodes());
+  }
   const job::PoolNews::Pool own =
       router_.own_pool() < news.pools.size() ? news.pools[router_.own_pool()] : job::PoolNews::Pool{survey_};
   may_steal_ = own.settled;
@@ -359,7 +362,7 @@ job::Workload Dispatcher::workload() const {
   if (kit_.from_files()) {
     costs_.complete(
         workload.members, Costs::Summary::heaviest,
-        std::clamp(reported_owned_bricks / nodes_, reported_bricks_min, reported_owned_bricks_max),
+        std::clamp(reported_owned_bricks / nodes(), reported_bricks_min, reported_owned_bricks_max),
         std::fmod(self_ * std::numbers::phi, 1));
   } else {
     // A member's last few particles may lie in all its bricks. To load those is then most of its work.
@@ -368,11 +371,12 @@ job::Workload Dispatcher::workload() const {
       if (!key.stays_home && loaded.emplace(key.member, key.brick).second)
         workload.members[key.member].bricks.push_back({key.brick, loading_s(key.window)});
     costs_.complete(workload.members, Costs::Summary::merged,
-                    std::clamp(reported_bricks / nodes_, reported_bricks_min, reported_bricks_max));
+                    std::clamp(reported_bricks / nodes(), reported_bricks_min, reported_bricks_max));
   }
   // The system lets idle nodes go first, so they would seem fast. A node that reports no steps is not timed.
   if (scheduler_.generates_on_shared_core() || (kit_.from_files() && costs_.is_busy_with_costly_bricks()))
     for (auto& [member, work] : workload.members) work.steps = 0;
+  workload.sector = sector_;
   return workload;
 }
 

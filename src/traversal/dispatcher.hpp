@@ -67,6 +67,7 @@ class Dispatcher {
   placement::Router::Batch batch_of(QueueKey key, std::size_t bytes) const;
   void send(NodeId to, QueueKey key, ByteView particles);
   void note_dropped(std::size_t bytes, const char* why);
+  std::size_t nodes() const { return pools().all().nodes.size(); }  // in the sector
   void take_cut(const job::Cut& cut);
   void bring_forth();
   void place_from(Queues& pool, bool are_hops);
@@ -80,7 +81,7 @@ class Dispatcher {
   const unsigned threads_;
   placement::Router router_;
   NodeId self_ = no_node;
-  std::size_t nodes_ = 1;
+  std::optional<job::Sector> sector_;
 
   Queues unborn_;     // their release is still far off
   Queues released_;   // by their homes

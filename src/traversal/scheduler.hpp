@@ -29,6 +29,7 @@ class Scheduler {
     surveyed_changes_.reset();
   }
   void set_nodes(std::size_t nodes) { nodes_ = nodes; }
+  void set_sector(job::Sector sector) { supply_.set_sector(sector); }
   void set_spans(supply::Spans spans, std::span<const NodeId> passed_over) {
     supply_.set_spans(std::move(spans), passed_over);
   }

@@ -32,7 +32,11 @@ struct Census {
   const store::Ring& ring;
   Duration now{};
   Pace pace;
+  const std::vector<NodeId>* sector = nullptr;  // in order: the only nodes that may get one job's work
 
+  bool is_in_sector(NodeId node) const {
+    return sector == nullptr || std::ranges::binary_search(*sector, node);
+  }
   store::Spread spread() const { return ring.spread(); }
   bool is_restless(NodeId node) const { return nodes[node].steadiness.is_restless(now); }
   // For what no home is tending. Neither a node that keeps coming and going nor a new coordinator begins it

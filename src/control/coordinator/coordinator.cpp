@@ -269,13 +269,18 @@ void Coordinator::pulse() {
     // To fetch definitions for absent nodes too would keep pushing seeds out of the book's cache.
     if (supervisor.have_all_started(nodes_->view())) continue;
     if (SharedBytes bytes = book_.definition(id)) {
-      const Supervisor* job = &supervisor;
-      definitions.push_back({id, std::move(bytes), [job](NodeId node) { return job->has_started(node); }});
+      const auto is_awaited_by = [this, job = &supervisor](NodeId node) {
+        return !job->has_started(node) && job->is_meant_for(node, nodes_->view());
+      };
+      definitions.push_back({id, std::move(bytes), is_awaited_by});
     }
   }
   is_tracing_ = informed_ && !beat.traced.empty();
   if (!beat.traced.empty()) nodes_->sample_load();
-  nodes_->send_pulses(std::move(beat), definitions, std::move(orders), busy_);
+  const auto concerns = [this, census = nodes_->census()](JobId id, NodeId node) {
+    return supervisors_.at(id).concerns(node, census);
+  };
+  nodes_->send_pulses(std::move(beat), concerns, definitions, std::move(orders), busy_);
   pulse_alarm_->set(nodes_->census().pace.beat());
   hurrying_ = false;
   desk_->poll();
@@ -410,6 +415,7 @@ OrdersByNode Coordinator::reconcile() {
   OrdersByNode orders;
   std::set<JobId> traced = choose_traced(supervisors_, true, census, outlook_.trouble);
   traced.merge(choose_traced(supervisors_, false, census, outlook_.trouble));
+  if (informed_) allot_sectors(supervisors_, traced, census);
   if (!outlook_.gathering) {
     seeds_.sweep(
         [this](JobId id) {

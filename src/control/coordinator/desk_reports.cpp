@@ -91,8 +91,8 @@ job::ClusterShape Desk::shape() const {
   // A job's tiles and pools follow the number of nodes, so one more or less could leave all disk caches cold.
   const membership::View& view = nodes_.view();
   const auto [fewer, more] = std::minmax({shape.nodes, view.seats.dealt});
-  if (fewer >= 3 && 3 * (more - fewer) <= view.seats.dealt &&
-      std::ranges::any_of(view.members, &membership::Member::has_disk_cache)) {
+  shape.has_disk_cache = std::ranges::any_of(view.members, &membership::Member::has_disk_cache);
+  if (fewer >= 3 && 3 * (more - fewer) <= view.seats.dealt && shape.has_disk_cache) {
     shape.threads = std::uint64_t{shape.threads} * view.seats.dealt / shape.nodes;
     shape.nodes = view.seats.dealt;
   }

@@ -19,9 +19,13 @@ struct Load {
 
 }  // namespace
 
+void Division::set_sector(std::optional<job::Sector> sector) {
+  if (std::exchange(sector_, sector) != sector) view_version_.reset();
+}
+
 const placement::Pools& Division::pools(const membership::View& view) {
   if (std::exchange(view_version_, view.version) == view.version) return pools_;
-  pools_ = placement::Pools(outline_, view, joined_);
+  pools_ = placement::Pools(outline_, view, joined_, sector_.value_or(job::whole_cluster));
   if (pools_.count() != parts_.size()) {
     parts_.assign(pools_.count(), {placement::Balancer(outline_.plan)});
     joined_.resize(pools_.count());
@@ -62,6 +66,14 @@ void Division::report(NodeId node, const job::Workload& workload, const membersh
 void Division::forget(NodeId node) {
   if (const auto known = nodes_.extract(node))
     for (const std::uint32_t pool : known.mapped().pools) parts_[pool].balancer.forget(node);
+}
+
+double Division::stepping_left_s(const membership::View& view) {
+  Load all;
+  for (const NodeId node : pools(view).all().nodes)
+    if (view.alive(node)) all.threads += std::max<int>(view.members[node].threads, 1);
+  for (const Part& part : parts_) all.work_s += part.balancer.work_left_s(view);
+  return all.work_s / std::max(all.threads, 1.0);
 }
 
 bool Division::owes_first_cut(const membership::View& view) {
@@ -129,7 +141,7 @@ job::PoolNews Division::review(const Census& census, bool only_present) {
     if (joined_[pool] == pool) survey(pool, census, only_present);
   if (parts_.size() > 1) join_pools(census);
 
-  job::PoolNews news{.joined = joined_, .since = version_, .version = version_};
+  job::PoolNews news{.joined = joined_, .since = version_, .version = version_, .sector = sector_};
   for (const auto& [id, node] : nodes_)
     if (census.view.alive(id)) news.since = std::min(news.since, node.cut);
   for (std::uint32_t pool = 0; pool < parts_.size(); ++pool) {

@@ -85,7 +85,7 @@ class Homes::Chooser {
       for (const NodeId node : seated)
         if (view.members[node].standing == standing) row_.insert(row_.end(), threads_of(node), node);
     }
-    TW_CHECK(!queue_.empty());  // the coordinator is alive
+    TW_CHECK(!queue_.empty());  // some node of the sector is alive
   }
 
   // A holder of the checkpoint need not fetch it, and so is preferred while it has less than its share.
@@ -304,6 +304,7 @@ void Homes::note_failing_nodes(const Census& census) {
     if (census.view.present(node) && census.nodes[node].steadiness.keeps_failing(began_at_, census.now))
       failing_.insert(node);
   failing_.merge(unheard_since_a_loss(census));
+  std::erase_if(failing_, [&](NodeId node) { return !census.is_in_sector(node); });
 }
 
 bool Homes::can_be_home_to_itself(const placement::Pool& pool, const membership::View& view) const {
@@ -416,14 +417,14 @@ void Homes::recall_to_hole(std::uint32_t index, const Catalog& catalog, const Ce
 std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const placement::Pools& pools,
                              const SeedSource& seeds, OrdersByNode& orders) {
   const std::size_t present =
-      std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
+      std::ranges::count_if(pools.all().nodes, [&](NodeId node) { return census.view.present(node); });
   note_failing_nodes(census);
   const bool spread = cluster_has_grown(present, census.now);
   const std::uint32_t legs = outline_.legs();
   const std::vector<bool> waits = members_that_wait(catalog), sums_wait = members_whose_sums_wait(catalog);
   const std::vector<double> weights = home_weights(census.view, census.nodes);
   const std::vector<std::uint32_t> round_ends = ends_of_rounds(catalog);
-  // By pool, and last for all the nodes, which serve the pools that have lost too many.
+  // By pool, and last for the whole sector, which serves the pools that have lost too many.
   std::vector<std::optional<Chooser>> choosers(pools.count() + 1);
   std::optional<Chooser::Counts> counts;
   std::vector<std::uint32_t> chooser_of(pools.count());
@@ -469,10 +470,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     std::optional<Chooser>& chooser = choosers[pool];
     if (!counts) counts = Chooser::count(*this, census.nodes.size());
     if (!chooser)
-      chooser.emplace(
-          *this, census.view,
-          pool < pools.count() ? pools[pool] : placement::Pool::of_all(outline_.teams(), census.view),
-          weights, *counts);
+      chooser.emplace(*this, census.view, pool < pools.count() ? pools[pool] : pools.all(), weights, *counts);
     // An order that was lost must not take the room that is needed to give it again.
     if (homeless && seen.ordered) {
       chooser->withdraw(seen.chosen, index);

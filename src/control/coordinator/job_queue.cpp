@@ -5,6 +5,9 @@ namespace {
 
 // Each priority has its own queue. If that makes too many, the last job of the lowest goes back to wait.
 constexpr std::size_t traced_jobs_max = 8, traced_jobs_of_all_priorities_max = 16;
+// More may start while all of them together cover the cluster only so often, as narrow jobs do.
+constexpr double narrow_shares_max = 2;
+constexpr std::size_t narrow_jobs_max = 64;
 // Besides those. Nodes must have a job to see that its input is back, so any others take turns at that.
 constexpr std::size_t blocked_jobs_max = 8, trials_max = 8;
 constexpr Duration set_aside_for = 15s;
@@ -20,10 +23,17 @@ class Places {
     return taken_.count(priority) + trials < traced_jobs_max &&
            not_lower + trials < traced_jobs_of_all_priorities_max;
   }
-  void take(std::int32_t priority) { taken_.insert(priority); }
+  bool has_idle_nodes(double share) const {
+    return shares_ + share <= narrow_shares_max && taken_.size() < narrow_jobs_max;
+  }
+  void take(std::int32_t priority, double share) {
+    taken_.insert(priority);
+    shares_ += share;
+  }
 
  private:
   std::multiset<std::int32_t> taken_;
+  double shares_ = 0;  // of the cluster
 };
 
 // A job that was set aside takes no place until it has got further than before, so its trials stop no other.
@@ -80,13 +90,26 @@ std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census
       }
     } else if (const std::optional<Duration> since = next.set_aside_at()) {
       if (!waits || census.now - *since > set_aside_for) ask_for_a_trial();
-    } else if (places.has_free(priority, waits ? on_trial.count(priority) : 0)) {
+    } else if (places.has_free(priority, waits ? on_trial.count(priority) : 0) ||
+               ((!waits || on_trial.empty()) && places.has_idle_nodes(next.share(census.view)))) {
       chosen.insert(id);
-      places.take(priority);
+      places.take(priority, next.share(census.view));
     }
   }
   add_trials(std::move(to_try), places, chosen);
   return chosen;
+}
+
+void allot_sectors(Supervisors& jobs, const std::set<JobId>& traced, const Census& census) {
+  std::vector<Supervisor*> narrow;
+  for (const JobId id : traced)
+    if (jobs.at(id).outline().plan.nodes > 0) narrow.push_back(&jobs.at(id));
+  for (Supervisor* job : narrow) {
+    std::vector<job::Sector> others;
+    for (const Supervisor* other : narrow)
+      if (other != job && other->sector()) others.push_back(*other->sector());
+    job->allot(census, others);
+  }
 }
 
 }  // namespace tidewright::control

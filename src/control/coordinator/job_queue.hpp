@@ -9,4 +9,7 @@ namespace tidewright::control {
 // the cluster's.
 std::set<JobId> choose_traced(Supervisors& jobs, bool open, const Census& census, const std::string& trouble);
 
+// Gives each of those its sector, or widens that. Until all nodes have reported, a job may have one already.
+void allot_sectors(Supervisors& jobs, const std::set<JobId>& traced, const Census& census);
+
 }  // namespace tidewright::control

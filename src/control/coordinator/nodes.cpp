@@ -313,18 +313,19 @@ bool Nodes::may_pulse(NodeId node, NodeId relay, Duration now) {
          !links_.is_backed_up(view().members[relay].address);
 }
 
-Directive Nodes::directive_for(NodeId node, const Beat& beat, std::uint64_t page_end) {
+Directive Nodes::directive_for(NodeId node, Duration round, std::span<const Traced> jobs,
+                               const Concerns& concerns, std::uint64_t page_end) {
   Line& line = lines_[node];
-  const Duration round = beat.round;
   Directive directive{node, view().members[node].incarnation, line.serial, line.inventory, base_of(node)};
   if (line.version_sent != page_end) {
     line.version_sent = page_end;
     line.version_sent_in = round;
   }
   directive.orders = std::exchange(line.unsent, {});
-  for (const Traced& traced : beat.traced) {
+  for (const Traced& traced : jobs) {
+    if (!concerns(traced.status.id, node)) continue;
     const auto sent = std::ranges::find(line.cuts, traced.status.id, &CutsSent::job);
-    directive.cuts_held.push_back(sent == line.cuts.end() ? 0 : sent->version);
+    directive.jobs[traced.status.id] = sent == line.cuts.end() ? 0 : sent->version;
     const std::uint32_t version = traced.pulse.pools.version;
     if (sent != line.cuts.end() && sent->version < version) *sent = {sent->job, version, round};
   }
@@ -339,7 +340,7 @@ void Nodes::add_definitions(Pulse& pulse, const std::vector<Definition>& definit
     std::erase_if(line.definitions_sent_in, [&](const auto& sent) { return line.round >= sent.second; });
     if (line.serial == 0 || !view().alive(directive.node)) continue;
     for (const Definition& definition : definitions) {
-      if (definition.has_started(directive.node) || line.definitions_sent_in.contains(definition.job))
+      if (!definition.is_awaited_by(directive.node) || line.definitions_sent_in.contains(definition.job))
         continue;
       if (!pulse.definitions.contains(definition.job)) {
         if (bytes + definition.bytes->size() > definition_bytes_max) continue;
@@ -352,8 +353,8 @@ void Nodes::add_definitions(Pulse& pulse, const std::vector<Definition>& definit
   }
 }
 
-void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders,
-                        bool busy) {
+void Nodes::send_pulses(Beat beat, const Concerns& concerns, const std::vector<Definition>& definitions,
+                        OrdersByNode orders, bool busy) {
   pace_.busy = busy;
   const Duration now = watch_.now();
   beat.epoch = epoch_;
@@ -393,7 +394,8 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
       lines_[node].calls += is_called ? 1 : 0;
       const auto [page, is_new] = page_ends.try_emplace(base_of(node));
       if (is_new) page->second = editor_.page_end(page->first);
-      by_relay[{relay, page->second}].push_back(directive_for(node, cuts.without_cuts(), page->second));
+      by_relay[{relay, page->second}].push_back(
+          directive_for(node, now, cuts.without_cuts(), concerns, page->second));
     }
   }
 

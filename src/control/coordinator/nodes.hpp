@@ -26,8 +26,10 @@ class Nodes {
   struct Definition {
     JobId job;
     SharedBytes bytes;
-    std::function<bool(NodeId)> has_started;
+    std::function<bool(NodeId)> is_awaited_by;
   };
+  // Whether a traced job is to be in the node's pulse.
+  using Concerns = std::function<bool(JobId, NodeId)>;
 
   // Begins from `inherited`, the last view that this node heard, which may be empty.
   Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& listener, Epoch epoch,
@@ -56,7 +58,8 @@ class Nodes {
   bool judge();
   // Sends a pulse to every node that is alive or has just spoken, and now and then to those that are not. One
   // that is behind with its answers is left out, and gets its orders with a later pulse.
-  void send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders, bool busy);
+  void send_pulses(Beat beat, const Concerns& concerns, const std::vector<Definition>& definitions,
+                   OrdersByNode orders, bool busy);
   // Since the last pulse, a node whose orders were kept back has caught up.
   bool owes_orders() const { return owes_orders_; }
 
@@ -117,7 +120,8 @@ class Nodes {
   std::uint64_t base_of(NodeId node) const;
   static void note_cuts(Line& line, const Report& report);
   bool may_pulse(NodeId node, NodeId relay, Duration now);
-  Directive directive_for(NodeId node, const Beat& beat, std::uint64_t page_end);
+  Directive directive_for(NodeId node, Duration round, std::span<const Traced> jobs, const Concerns& concerns,
+                          std::uint64_t page_end);
   void add_definitions(Pulse& pulse, const std::vector<Definition>& definitions);
 
   platform::Platform platform_;

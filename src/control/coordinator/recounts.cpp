@@ -136,13 +136,13 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
 std::vector<NodeId> Recounts::able_to_count(const Census& census) const {
   std::vector<NodeId> present, steady;
   for (NodeId node = 0; node < census.view.members.size(); ++node) {
-    if (!census.view.present(node)) continue;
+    if (!census.view.present(node) || !census.is_in_sector(node)) continue;
     present.push_back(node);
     if (census.nodes[node].joined_at <= first_due_at_.value_or(census.now)) steady.push_back(node);
   }
   if (present.empty()) {
     for (NodeId node = 0; node < census.view.members.size(); ++node)
-      if (census.view.alive(node)) present.push_back(node);
+      if (census.view.alive(node) && census.is_in_sector(node)) present.push_back(node);
   }
   return 2 * steady.size() >= present.size() ? steady : present;
 }

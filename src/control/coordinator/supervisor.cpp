@@ -51,6 +51,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
       state_(recorded_.state),
       reason_(recorded_.reason) {
+  division_.set_sector(sector());
   note_durable(record.mark());
   if (recorded_.state == JobState::done) note_done();
 }
@@ -118,6 +119,8 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   known.trouble = std::move(trouble);
   known.has_given_up = activity->trouble && activity->trouble->kind != Error::Kind::unavailable;
   unfit_.report(node, activity->unfit);
+  if (activity->workload.sector) allotment_.adopt(*activity->workload.sector);
+  division_.set_sector(sector());
   division_.report(node, activity->workload, census.view);
   homes_.report(node, activity->shards, census);
   homes_.set_stocked(node, activity->has_rows_enough);
@@ -262,6 +265,8 @@ JobStatus Supervisor::stopped(JobState state, std::string reason) const {
 void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedSource& seeds,
                            OrdersByNode& orders) {
   traced_ = leave.may_trace && can_be_traced();
+  if (!traced_) allotment_.clear();
+  division_.set_sector(sector());
   if (catalog_.shortfall()[1] > 0) unstored_at_ = census.now;
   note_headway(census, leave);
   is_counted_ |= leave.informed && !leave.checking;
@@ -340,7 +345,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
     reason_ = "earlier jobs are being traced";
   }
   if (!leave.informed || waits) return mend_copies(census, leave, orders);
-  if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
+  if (leave.may_move_homes) place_homes(for_placement(census), seeds, orders);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);
@@ -402,7 +407,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   }
   if (missing > 0 && !holed_at_) holed_at_ = census.now;
   if (holed_at_ && census.now - *holed_at_ >= census.grace()) recomputing_ = true;
-  if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
+  if (leave.may_move_homes) place_homes(for_placement(census), seeds, orders);
   copies_.mend(catalog_, homes_, census, false, orders);
   recomputing_ |= retrace_stuck_shards(census, leave);
 }
@@ -556,7 +561,7 @@ bool Supervisor::owes_limits(const membership::View& view) const {
 
 job::Pulse Supervisor::pulse(const Census& census) {
   if (is_surveyed(census)) survey_began_at_ = census.now;
-  job::Pulse pulse{.pools = division_.review(unfit_.apply_to(census), unfit_.is_any(census.view))};
+  job::Pulse pulse{.pools = division_.review(for_placement(census), unfit_.is_any(census.view))};
   pulse.still_s = static_cast<std::uint32_t>(headway_.still_for() / 1s);
   pulse.occupancy = occupancy(census.view);
   pulse.summing = recounts_.summing(catalog_, census.view);

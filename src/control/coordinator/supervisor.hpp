@@ -2,6 +2,7 @@
 // clients are told. It decides that a job has ended; the JobBook then makes that true.
 #pragma once
 
+#include "control/coordinator/allotment.hpp"
 #include "control/coordinator/blocker.hpp"
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/crashes.hpp"
@@ -98,10 +99,17 @@ class Supervisor {
   bool is_traced() const { return traced_; }
   bool has_started(NodeId node) const { return nodes_.contains(node); }
   bool has_any_started() const { return !nodes_.empty(); }
-  bool have_all_started(const membership::View& view) const;  // that are alive
+  bool have_all_started(const membership::View& view);  // that are alive, and in its sector
   std::uint64_t place() const { return place_; }
   bool was_restored() const { return was_restored_; }
   const job::Job& outline() const { return outline_; }
+
+  // As in Allotment.
+  const std::optional<job::Sector>& sector() const { return allotment_.sector(); }
+  double share(const membership::View& view) const { return allotment_.share(view); }
+  void allot(const Census& census, std::span<const job::Sector> others);
+  bool is_meant_for(NodeId node, const membership::View& view);  // the node should start it
+  bool concerns(NodeId node, const Census& census);              // the node's pulses should carry it
 
   void reconcile(const Census& census, const Leave& leave, const SeedSource& seeds, OrdersByNode& orders);
   // The state and the reason are those of the last reconciliation.
@@ -122,6 +130,8 @@ class Supervisor {
     bool has_given_up = false;  // until the job is started afresh
   };
   void note_done();
+  bool is_narrow() const { return !sector() || !sector()->is_whole(); }
+  Census for_placement(Census census);  // the answer lasts until the next call
   bool keeps_mark() const {
     return recorded_.state != JobState::done && recorded_.state != JobState::deleted;
   }
@@ -143,7 +153,7 @@ class Supervisor {
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
   void note_trial(const Census& census, double share_reached, bool has_moved);
   void note_headway(const Census& census, const Leave& leave);
-  std::string reason_for_standstill(const Census& census) const;
+  std::string reason_for_standstill(const Census& census);
   std::optional<std::string> reason_to_fail() const;
   void count_stored(JobStatus& status) const;
   std::uint64_t steps_left_at_most() const;
@@ -182,6 +192,7 @@ class Supervisor {
   Duration untraced_at_{}, unstored_at_{};  // when it was last so; the latter, if a leg lacked two copies
   double share_reached_max_ = 0;
   std::uint64_t legs_traced_max_ = 0;
+  Allotment allotment_{recorded_.id, outline_.plan};
   Division division_{recorded_.id, outline_, log_};
   job::LegLimits limits_sent_;
   Duration survey_began_at_{}, walked_at_{};

@@ -27,12 +27,6 @@ bool Supervisor::can_be_traced() const {
   return wants_tracing() && outline_.engine == TIDEWRIGHT_VERSION && !crashes_.verdict();
 }
 
-bool Supervisor::have_all_started(const membership::View& view) const {
-  for (NodeId id = 0; id < view.members.size(); ++id)
-    if (view.alive(id) && !has_started(id)) return false;
-  return true;
-}
-
 bool Supervisor::needs_nodes(const Census& census) const {
   return catalog_.shortfall()[1] > 0 ||
          (traced_ && census.now - unstored_at_ < ending_awaited_for + census.pace.patience());
@@ -104,14 +98,14 @@ void Supervisor::note_headway(const Census& census, const Leave& leave) {
 }
 
 // A net under all the particular reasons. It names what the job seems to be waiting for.
-std::string Supervisor::reason_for_standstill(const Census& census) const {
+std::string Supervisor::reason_for_standstill(const Census& census) {
   if (headway_.unchanged_for() < standstill_told_after) return "";
   const auto blame = [&](NodeId id, std::string_view what) {
     return fmt::format("nothing has been stepped or stored for over {} s: node {} ({}) {}",
                        standstill_told_after / 1s, id, census.view.members[id].address, what);
   };
   std::optional<std::pair<Step, NodeId>> oldest;
-  for (NodeId id = 0; id < census.view.members.size(); ++id) {
+  for (const NodeId id : division_.pools(census.view).all().nodes) {
     if (!census.view.alive(id)) continue;
     if (!has_started(id)) return blame(id, "has not begun the job");
     if (nodes_.at(id).is_stepping) return blame(id, "is in the middle of slow steps");

@@ -64,10 +64,13 @@ Blocker Unfit::blocker(const membership::View& view) const {
 }
 
 Census Unfit::apply_to(const Census& census) {
-  const auto& members = census.view.members;
-  const bool drains_among_slow =
-      std::ranges::find(members, Standing::present, &membership::Member::standing) == members.end() &&
-      std::ranges::count(members, membership::Service::draining, &membership::Member::service) > 0;
+  bool is_any_present = false, is_any_draining = false;
+  for (NodeId id = 0; id < census.view.members.size() && !is_any_present; ++id) {
+    if (!census.is_in_sector(id)) continue;
+    is_any_present = census.view.present(id);
+    is_any_draining |= census.view.members[id].service == membership::Service::draining;
+  }
+  const bool drains_among_slow = !is_any_present && is_any_draining;
   if (!is_any(census.view) && !drains_among_slow) return census;
   // Only the living nodes of the best rank are present.
   const auto rank_of = [&](NodeId id) {
@@ -79,7 +82,7 @@ Census Unfit::apply_to(const Census& census) {
   facts_ = census.nodes;
   int best = 0;
   for (NodeId id = 0; id < view_.members.size(); ++id)
-    if (view_.alive(id)) best = std::max(best, rank_of(id));
+    if (view_.alive(id) && census.is_in_sector(id)) best = std::max(best, rank_of(id));
   for (NodeId id = 0; id < view_.members.size(); ++id) {
     if (!view_.alive(id)) continue;
     view_.members[id].standing = rank_of(id) == best ? Standing::present : Standing::slow;
@@ -87,7 +90,7 @@ Census Unfit::apply_to(const Census& census) {
     facts_[id].cannot_step = true;
     facts_[id].cannot_store |= !nodes_.at(id).can_be_home;  // so that its shards do not wait for this to pass
   }
-  return {view_, facts_, census.ring, census.now, census.pace};
+  return {view_, facts_, census.ring, census.now, census.pace, census.sector};
 }
 
 }  // namespace tidewright::control

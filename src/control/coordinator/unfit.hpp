@@ -20,10 +20,9 @@ class Unfit {
   Blocker blocker(const membership::View& view) const;
   // The cluster as the job's placement should see it. The answer lasts until the next call.
   Census apply_to(const Census& census);
-
- private:
   bool is_left_out(NodeId node) const { return nodes_.contains(node) && !doubted_.contains(node); }
 
+ private:
   std::map<NodeId, job::Unfitness> nodes_;
   // Wind mostly goes and comes for all nodes alike. So work leaves those that lack it only once they have
   // been the same for a while.

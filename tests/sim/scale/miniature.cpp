@@ -6,6 +6,7 @@
 
 #include "base/arithmetic.hpp"
 #include "job/job_file.hpp"
+#include "job/width.hpp"
 #include "physics/prepare.hpp"
 #include "physics/seed_sample.hpp"
 #include "traversal/traversal.hpp"
@@ -40,7 +41,7 @@ Result<job::Submission> planned(const std::string& job_file, const std::vector<s
   if (flow == field::Flow::files) {
     if (!in_files) return bad_input("a job on files needs --file-mb-s");
     submission->job.seeding.filled_cells = physics::find_filled_cells(*submission);
-    TW_TRY(job::complete_plan(submission->job, cluster));
+    TW_TRY(job::plan_on(submission->job, cluster));
     return submission;
   }
   const field::Flow formula = std::exchange(flow, in_files ? field::Flow::files : flow);
@@ -49,7 +50,7 @@ Result<job::Submission> planned(const std::string& job_file, const std::vector<s
     field.files.layouts = {{.slab = {row, std::max(16384 / row, 1), 4}}};
     field.files.members = {{{field::Stretch{}}}};
   }
-  TW_TRY(job::complete_plan(submission->job, cluster));
+  TW_TRY(job::plan_on(submission->job, cluster));
   field.files = {};
   flow = formula;
   return submission;
@@ -127,6 +128,7 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
     small->job.plan.grid.tile[axis] =
         plan.grid.tile[axis] * small->job.plan.bricks.cells[axis] / plan.bricks.cells[axis];
   small->job.plan.sum_parts = plan.sum_parts;
+  small->job.plan.nodes = plan.nodes > 0 ? plan.nodes : cluster.nodes;
   const double field_byte_weight = brick_floats(full) / brick_floats(small->job);
   return Miniature{full, std::move(*small), field_byte_weight, std::move(coarse)};
 }
