@@ -34,7 +34,7 @@ add_executable(sim_stories stories/blocked_test.cpp stories/garbling_test.cpp st
                            stories/departures_test.cpp stories/headway_test.cpp stories/moving_test.cpp
                            stories/regression_test.cpp stories/rereading_test.cpp stories/bystanders_test.cpp stories/restart_test.cpp
                            stories/cut_off_test.cpp stories/replaced_test.cpp stories/health_test.cpp stories/submission_test.cpp
-                           stories/losses_test.cpp stories/overload_test.cpp stories/pools_test.cpp stories/rounds_test.cpp
+                           stories/sectors_test.cpp stories/losses_test.cpp stories/overload_test.cpp stories/pools_test.cpp stories/rounds_test.cpp
                            stories/starved_test.cpp stories/stopped_jobs_test.cpp stories/sweeping_test.cpp stories/useless_disks_test.cpp)
 target_compile_definitions(sim_stories PRIVATE COUNT_COPIES="${count_copies}" ADD_RECORD="${add_record}")
 target_link_options(sim_stories PRIVATE LINKER:--wrap=${count_copies} LINKER:--wrap=${add_record})

@@ -304,7 +304,6 @@ void Homes::note_failing_nodes(const Census& census) {
     if (census.view.present(node) && census.nodes[node].steadiness.keeps_failing(began_at_, census.now))
       failing_.insert(node);
   failing_.merge(unheard_since_a_loss(census));
-  std::erase_if(failing_, [&](NodeId node) { return !census.is_in_sector(node); });
 }
 
 bool Homes::can_be_home_to_itself(const placement::Pool& pool, const membership::View& view) const {
@@ -416,8 +415,11 @@ void Homes::recall_to_hole(std::uint32_t index, const Catalog& catalog, const Ce
 
 std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const placement::Pools& pools,
                              const SeedSource& seeds, OrdersByNode& orders) {
+  // A wider sector moves no home: the plan gave the homes room enough, and a move loses the leg in hand.
   const std::size_t present =
-      std::ranges::count_if(pools.all().nodes, [&](NodeId node) { return census.view.present(node); });
+      std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
+  const bool anyone_present =
+      std::ranges::any_of(pools.all().nodes, [&](NodeId node) { return census.view.present(node); });
   note_failing_nodes(census);
   const bool spread = cluster_has_grown(present, census.now);
   const std::uint32_t legs = outline_.legs();
@@ -458,7 +460,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     if (slow != seen.slow_until.has_value())
       shards_.edit(index).slow_until =
           slow ? std::optional(census.now + std::max(leg_time_, passing_slowness)) : std::nullopt;
-    const bool homeless = needs_home(seen, census, present > 0);
+    const bool homeless = needs_home(seen, census, anyone_present);
     std::uint32_t& foremost = foremost_legs_[outline_.member_of_shard(index)];
     const std::uint32_t stored = std::min(first_leg, catalog.cover(index).first_single);
     foremost = std::max(foremost, stored);
