@@ -122,7 +122,9 @@ void Fetcher::close(JobId job) {
 }
 
 void Fetcher::set_sector(JobId id, job::Sector sector) {
-  jobs_.at(id).shelf->sector = sector;
+  Job& job = jobs_.at(id);
+  // Nodes outside it do not have the job, and would never answer.
+  if (!sector.contains(std::exchange(job.shelf->sector, sector))) job.formers.clear();
   note_readers();
 }
 

@@ -17,6 +17,7 @@ class FormerReaders {
 
   // Call it whenever either may have changed.
   void note(const membership::View& view, const Spans& spans, platform::Instant now);
+  void clear() { members_.clear(); }
   // Of the nodes that may have read the slab and that pass the filter, the first after `skipped` others.
   // no_node if there is none.
   NodeId of(field::SlabKey slab, std::size_t skipped, const placement::NodeFilter& counts,

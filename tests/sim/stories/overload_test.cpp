@@ -185,7 +185,7 @@ TEST(Overload, ARecountDoesNotWaitForTheLatenessOfOthers) {
       time = {start = 0, end = 6, step = 0.03125}
       particles.count = 1200
       physics.name = "rk4"
-      tuning = {brick = [4, 4, 4], shard_size = 25, leg_steps = 16, sum_parts = 6}
+      tuning = {brick = [4, 4, 4], shard_size = 25, leg_steps = 16, sum_parts = 6, pool_nodes = 48}
       grid = [{name = 'g', x = [0, 1, 16], y = [0, 1, 16]}])");
   scenario.costs = {.step_ns = 12e9 * 48 / static_cast<double>(scenario.steps()), .task_max = 10ms};
   Duration last_step{}, standstill{};

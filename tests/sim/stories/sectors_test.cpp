@@ -13,7 +13,7 @@ Scenario small_jobs(std::size_t count, double seconds) {
   Scenario scenario = in_zones(cluster_nodes, 3);
   scenario.errands[0].job.submission.job.plan.pool_nodes = 6;
   scenario.errands[0].submitted_at = 1500ms;
-  scenario.costs.step_ns = 3e9 * seconds / scenario.steps();
+  scenario.costs = {.step_ns = 3e9 * seconds / scenario.steps(), .task_max = 1s, .overrun_max = 10s};
   scenario.errands.resize(count, scenario.errands[0]);
   for (std::size_t nth = 0; nth < count; ++nth)
     scenario.errands[nth].job.submission.job.name = fmt::format("job{}", nth);
