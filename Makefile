@@ -27,7 +27,7 @@ FIRST_SEED_WITH_A_WARDEN = 5000000000000
 FIRST_SEED_HALF_ALIVE = 6000000000000
 FIRST_SEED_WITH_A_WRECKER = 7000000000000
 FIRST_SEED_ON_SHARED_HOSTS = 8000000000000
-THOUSAND = tests/system/test_thousand_nodes.py
+THOUSAND = tests/system/test_thousand_nodes.py tests/system/test_many_jobs.py
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
 CTEST = ctest -j $(JOBS) --timeout 600 --output-on-failure
 # A test cluster keeps several cores busy.
@@ -96,9 +96,9 @@ test-sim: built
 test-system: test-small-clusters test-thousand-nodes
 
 test-small-clusters: built venv
-	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) --durations 20 tests --ignore tests/faults --ignore tests/bugs --ignore $(THOUSAND)
+	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) --durations 20 tests --ignore tests/faults --ignore tests/bugs $(THOUSAND:%=--ignore %)
 
-# It needs the machine to itself.
+# They need the machine to themselves.
 test-thousand-nodes: built venv
 	build/venv/bin/python -m pytest $(THOUSAND)
 

@@ -33,7 +33,7 @@ All queues to nodes hold 128 MiB together, and those to clients as much. Beyond 
 **Pulses.** To hold one back while the last is in our own queue was not enough by reading, since 256 KiB wait unseen in each socket, and more in a tunnel. A window for each relay, with a small message to reopen it, would leave out the relay's own links.
 So the window is for each node, from end to end, by the round that its reports already name. A window alone would keep a thin link full, since control goes first. So the beat also follows the median round trip, less what relays chose to wait.
 
-A heartbeat still has every traced job, since every node has a part in every job. That changes only with [many-03](bugs/bug-many-03-small-jobs-spread-over-all-nodes.md).
+In 0.17.0 a heartbeat still had every traced job. It now has only those in whose [sector](sectors.md) the node is.
 
 **Patience.** The first attempt backed off everything, and gave a peer more patience each time that it was lost and proved only late. Dials fell from 9 to 1.2 a second for each silent node.
 But the machine behind 400 packets a second stayed out: after the cut, others dialled it 30 to 130 times a second. Each relay that had heard it once had a fresh budget, and lost it again before any answer could come.

@@ -8,20 +8,22 @@ namespace tidewright::job {
 namespace {
 
 constexpr double step_s = 50e-9, record_s = 200e-9;
-constexpr double wind_bytes_per_s = 200e6;  // that one node reads or generates
+constexpr double bytes_per_s =
+    200e6;  // of wind that one node reads or generates, or of records that it stores
 // A narrow job has memory to spare, so that its shards and members never take turns.
 constexpr double snapshots_held = 16, particle_memory_spare = 2;
 constexpr std::uint64_t sum_part_bytes = 32 * MiB;
 
 double nodes_wanted(const Job& job, const ClusterShape& cluster) {
   const auto real = [](std::uint64_t count) { return static_cast<double>(count); };
-  const double work_s =
-      std::max(step_s, record_s / job.timeline.record_every) * real(job.trajectories()) * job.timeline.steps;
+  const double steps = real(job.trajectories()) * job.timeline.steps,
+               records = steps / job.timeline.record_every;
+  const double work_s = std::max(step_s * steps, record_s * records);
   const std::uint32_t pool_nodes = job.plan.pool_nodes > 0 ? job.plan.pool_nodes : Plan::usual_pool_nodes;
   // Each term is in proportion to the members, so an ensemble takes as many nodes in one job as in several.
   return std::max(
       {2.0, pool_nodes / 2.0 * job.teams(), work_s / Plan::narrow_job_s * cluster.nodes / cluster.threads,
-       real(job.field_bytes()) / wind_bytes_per_s / Plan::narrow_job_s,
+       (real(job.field_bytes()) + 2 * records * real(job.record_bytes())) / bytes_per_s / Plan::narrow_job_s,
        snapshots_held * real(job.field.snapshot_bytes()) * job.teams() / real(cluster.field_memory_bytes)});
 }
 

@@ -16,6 +16,8 @@ MEMORY_GIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
 def test_a_tenth_are_killed_and_a_hundredth_paused(start_cluster, tmp_path):
     cluster = start_cluster(NODES, field_memory="8MiB")
     job = GatedJob(tmp_path, last_leg_us=50_000)
+    # So small a job would otherwise take few of the nodes, and the faults would miss it.
+    job.file.write_text(job.file.read_text().replace("[tuning]", f"[tuning]\npool_nodes = {NODES}"))
     job_id = job.start(cluster)
 
     victims = random.Random(1).sample(cluster.pids(), NODES // 10 + NODES // 100)

@@ -2,6 +2,7 @@
 #include "sim/stories/operator.hpp"
 #include "sim/stories/pulses.hpp"
 #include "traversal/work.hpp"
+#include "unit/supply/wind_files.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -97,6 +98,56 @@ TEST(Sectors, AJobGoesOnElsewhereWhenItsNodesAreLostOrDrained) {
           for (const std::size_t node : drains ? Indices() : own) it.stage.cluster.start(node);
         },
         30s);
+  }
+}
+
+// A machine that has no wind files.
+class NoMount final : public platform::Objects {
+ public:
+  Result<std::optional<platform::Object>> stat(const std::string&) override { return lack(); }
+  Result<platform::Globbed> glob(const std::string&) override { return lack(); }
+  Result<> read(const platform::Object&, std::uint64_t, std::span<std::byte>) override { return lack(); }
+
+ private:
+  static tl::unexpected<Error> lack() { return unavailable("it is not mounted"); }
+};
+
+Scenario job_on_files() {
+  static const supply::WindFiles files(1, {1, 3, 10, 18});
+  Scenario scenario = small_jobs(1, 1);
+  scenario.errands[0].job = sample_job(fmt::format(R"(
+      field = {{files = ['{}'], wind = ['u', 'v', 'w'], fastest = 1e6}}
+      time = {{start = 1970-01-01T00:00:00Z, runtime = 4, step = 0.25}}
+      particles.count = 100
+      physics.name = "rk4"
+      tuning = {{brick = [4, 4, 4], shard_size = 10, leg_steps = 4, pool_nodes = 6}})",
+                                                   files.path(0).string()));
+  return scenario;
+}
+
+TEST(Sectors, NoNodeOutsideIsAskedForWindUnlessDisksCacheIt) {
+  for (const std::uint64_t cache_bytes : {0UL, GiB}) {
+    Scenario scenario = job_on_files();
+    for (auto& node : scenario.nodes) node.settings.cache_disk_bytes = cache_bytes;
+    std::set<std::size_t> asked;
+    EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+      drop_frames(stage, [&](std::size_t, std::size_t to, platform::Channel channel, ByteView) {
+        if (channel == platform::Channel::wind) asked.insert(to);
+        return false;
+      });
+    }));
+    EXPECT_EQ(asked.size() <= 4, cache_bytes == 0) << asked.size();
+  }
+}
+
+TEST(Sectors, AJobFindsTheOnlyNodeThatHasItsWind) {
+  for (const std::size_t fit : {5, 17, 30}) {
+    Scenario scenario = job_on_files();
+    scenario.extra_time = 60s;
+    EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+      for (std::size_t node = 0; node < cluster_nodes; ++node)
+        if (node != fit) stage.cluster.machine(node).objects = std::make_shared<NoMount>();
+    })) << fit;
   }
 }
 
