@@ -1,0 +1,1 @@
+# A small job runs on a sector of the cluster
