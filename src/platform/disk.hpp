@@ -29,6 +29,10 @@ class Disk {
   virtual void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) = 0;
   // Makes the next read of these synced bytes come from the device, and not from a cache.
   virtual void uncache(const std::string& /*name*/, std::uint64_t /*offset*/, std::size_t /*size*/) {}
+  // Reads these synced bytes from the device, and leaves none in a cache. Unless that fails, `look` is called
+  // with them before `done`, on any thread. They are fewer than asked for only at the end of the file.
+  virtual void inspect(const std::string& name, std::uint64_t offset, std::size_t size,
+                       std::function<void(ByteView)> look, Done<> done) = 0;
   // Creates the file if need be. After an error any part of `bytes` may have been written.
   // Hard links to the file do not see it, unless the file has over `unshared_bytes_max`.
   virtual void append(const std::string& name, SharedView bytes, Done<> done) = 0;

@@ -35,6 +35,10 @@ class WatchedDisk final : public platform::Disk {
   void uncache(const std::string& name, std::uint64_t offset, std::size_t size) override {
     disk_.uncache(name, offset, size);
   }
+  void inspect(const std::string& name, std::uint64_t offset, std::size_t size,
+               std::function<void(ByteView)> look, Done<> done) override {
+    disk_.inspect(name, offset, size, std::move(look), watched(reads_, std::move(done)));
+  }
   void append(const std::string& name, SharedView bytes, Done<> done) override {
     disk_.append(name, std::move(bytes), watched(changes_, std::move(done)));
   }

@@ -9,7 +9,16 @@ constexpr auto read_after = 250ms;  // a device's own cache may serve a read tha
 constexpr auto fault_lasts = 10s;
 constexpr const char* mark_name = "garbles";
 constexpr std::size_t checks_max = 1024;
+// Unless one chunk has more. The heap gives blocks of 5 MiB back at once, so each would be of fresh pages.
 constexpr std::uint64_t read_bytes_max = 4 * MiB;
+
+// A chunk of one read. The thread that reads sets its finding.
+struct Expected {
+  std::uint64_t offset = 0, bytes = 0;
+  ChunkKey key;
+  std::uint64_t fingerprint = 0;
+  WriteCheck::Finding finding = WriteCheck::Finding::unknown;
+};
 
 }  // namespace
 
@@ -47,34 +56,31 @@ void WriteCheck::schedule() {
 void WriteCheck::read_first() {
   is_reading_ = true;
   const Place first = checks_.front().place;
-  std::uint64_t end = first.offset + checks_.front().bytes;
-  std::size_t count = 1;
-  for (; count < checks_.size() && end - first.offset < read_bytes_max; ++count) {
-    const Check& next = checks_[count];
-    if (next.place.file != first.file || next.place.offset < end || next.place.offset > end + sizeof(Mark) ||
-        next.due > platform_.clock.now())
+  const auto batch = std::make_shared<std::vector<Expected>>();
+  std::uint64_t end = first.offset;
+  for (const Check& next : checks_) {
+    const std::uint64_t its_end = next.place.offset + next.bytes;
+    if (!batch->empty() &&
+        (next.place.file != first.file || next.place.offset < end || next.place.offset > end + sizeof(Mark) ||
+         next.due > platform_.clock.now() || its_end - first.offset > read_bytes_max))
       break;
-    end = next.place.offset + next.bytes;
+    batch->push_back({next.place.offset - first.offset, next.bytes, next.key, next.fingerprint});
+    end = its_end;
   }
-  platform_.disk.uncache(first.file, first.offset, end - first.offset);
-  platform_.disk.read(
-      first.file, first.offset, end - first.offset, [this, first, end, count](const Result<Bytes>& bytes) {
-        for (std::size_t done = 0; done < count; ++done) {
-          const Check& check = checks_.front();
-          // A file that was cut short or taken away says nothing of how the disk writes.
-          if (!bytes || bytes->size() < end - first.offset || !log_.files().contains(first.file)) {
-            finish_first(Finding::unknown);
-            continue;
-          }
-          const ByteView rest = ByteView(*bytes).subspan(
-              std::min<std::uint64_t>(check.place.offset - first.offset, bytes->size()));
-          const std::optional<ChunkHeader> header =
-              check_chunk(rest.first(std::min<std::uint64_t>(check.bytes, rest.size())));
-          const bool is_intact =
-              header && header->key == check.key && header->fingerprint == check.fingerprint;
-          finish_first(is_intact ? Finding::intact : Finding::damaged);
-        }
-        platform_.disk.uncache(first.file, first.offset, end - first.offset);  // the cache is for the wind
+  // A file that was cut short or taken away says nothing of how the disk writes.
+  const auto look = [batch, size = end - first.offset](ByteView bytes) {
+    if (bytes.size() < size) return;
+    for (Expected& chunk : *batch) {
+      const std::optional<ChunkHeader> header = check_chunk(bytes.subspan(chunk.offset, chunk.bytes));
+      const bool is_intact = header && header->key == chunk.key && header->fingerprint == chunk.fingerprint;
+      chunk.finding = is_intact ? Finding::intact : Finding::damaged;
+    }
+  };
+  platform_.disk.inspect(
+      first.file, first.offset, end - first.offset, look,
+      [this, batch, name = first.file](const Result<>& read) {
+        for (const Expected& chunk : *batch)
+          finish_first(read && log_.files().contains(name) ? chunk.finding : Finding::unknown);
         is_reading_ = false;
         schedule();
       });

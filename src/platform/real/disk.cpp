@@ -10,6 +10,7 @@
 #include <set>
 #include <thread>
 
+#include "base/arithmetic.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/page_cache.hpp"
 #include "platform/real/services.hpp"
@@ -195,20 +196,66 @@ class Writer {
   std::map<std::string, std::uint64_t> closed_sizes_;
 };
 
-Result<Bytes> read_range(const fs::path& path, std::uint64_t offset, std::size_t size) {
+Result<Descriptor> open_to_read(const fs::path& path) {
   struct stat status {};
   if (::lstat(path.c_str(), &status) != 0) return system_failure("read", path);
   if (is_foreign(status)) return failure(path.string() + " belongs to another user");
-  const Descriptor file(::open(path.c_str(), O_RDONLY | opening));
-  if (!file || ::fstat(file.get(), &status) != 0) return system_failure("read", path);
+  Descriptor file(::open(path.c_str(), O_RDONLY | opening));
+  if (!file) return system_failure("read", path);
+  return file;
+}
+
+// Returns how much of the room it has filled, which is all unless the file ends. A direct read that the file
+// system refuses goes through the page cache.
+Result<std::size_t> fill(int file, std::uint64_t offset, std::span<std::byte> room, bool is_direct,
+                         const fs::path& path) {
+  std::size_t have = 0;
+  while (have < room.size()) {
+    const ssize_t got = ::pread(file, &room[have], room.size() - have, off_t(offset + have));
+    if (got == 0) break;
+    if (got > 0) {
+      have += got;
+    } else if (errno == EINVAL && std::exchange(is_direct, false)) {
+      ::fcntl(file, F_SETFL, O_NONBLOCK);
+    } else if (errno != EINTR) {
+      return system_failure("read", path);
+    }
+  }
+  return have;
+}
+
+// Past the page cache, whose pages cost more to get, fill and drop than the bytes do to check. The cache is
+// dropped all the same, since some file systems take no notice of O_DIRECT.
+Result<> inspect_range(const fs::path& path, std::uint64_t offset, std::size_t size,
+                       const std::function<void(ByteView)>& look) {
+  const Result<Descriptor> file = open_to_read(path);
+  TW_TRY(file);
+  const std::size_t before = offset % block_bytes,
+                    whole = divide_up(before + size, block_bytes) * block_bytes;
+  std::size_t space = whole + block_bytes;
+  const auto buffer = std::make_unique_for_overwrite<std::byte[]>(space);
+  void* first = buffer.get();
+  const std::span room(static_cast<std::byte*>(std::align(block_bytes, whole, first, space)), whole);
+
+  drop_from_cache(path, offset, size);
+  const bool is_direct = ::fcntl(file->get(), F_SETFL, O_NONBLOCK | O_DIRECT) == 0;
+  const Result<std::size_t> have = fill(file->get(), offset - before, room, is_direct, path);
+  drop_from_cache(path, offset, size);
+  TW_TRY(have);
+  look(room.first(std::min(*have, before + size)).subspan(std::min(*have, before)));
+  return {};
+}
+
+Result<Bytes> read_range(const fs::path& path, std::uint64_t offset, std::size_t size) {
+  const Result<Descriptor> file = open_to_read(path);
+  TW_TRY(file);
+  struct stat status {};
+  if (::fstat(file->get(), &status) != 0) return system_failure("read", path);
   const std::uint64_t end = status.st_size;
   Bytes bytes(std::min<std::uint64_t>(size, end - std::min(offset, end)));
-  for (std::size_t have = 0; have < bytes.size();) {
-    const ssize_t got = ::pread(file.get(), bytes.data() + have, bytes.size() - have, off_t(offset + have));
-    if (got < 0 && errno != EINTR) return system_failure("read", path);
-    if (got == 0) bytes.resize(have);
-    if (got > 0) have += got;
-  }
+  const Result<std::size_t> have = fill(file->get(), offset, bytes, false, path);
+  TW_TRY(have);
+  bytes.resize(*have);
   return bytes;
 }
 
@@ -252,6 +299,10 @@ class FolderDisk final : public Disk {
   }
   void uncache(const std::string& name, std::uint64_t offset, std::size_t size) override {
     reads_->run([=, this] { drop_from_cache(folder_ / name, offset, size); }, [] {});
+  }
+  void inspect(const std::string& name, std::uint64_t offset, std::size_t size,
+               std::function<void(ByteView)> look, Done<> done) override {
+    run(*reads_, std::move(done), [=, this] { return inspect_range(folder_ / name, offset, size, look); });
   }
   void append(const std::string& name, SharedView bytes, Done<> done) override {
     run(*changes_, std::move(done), [=, this] { return writer_.append(name, bytes.view()); });

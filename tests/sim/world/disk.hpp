@@ -19,6 +19,14 @@ class Disk : public platform::Disk {
   void uncache(const std::string& name, std::uint64_t offset, std::size_t size) override {
     drive_.uncache(name, offset, offset + size);
   }
+  void inspect(const std::string& name, std::uint64_t offset, std::size_t size,
+               std::function<void(ByteView)> look, Done<> done) override {
+    uncache(name, offset, size);
+    read(name, offset, size, [=, this](const Result<Bytes>& bytes) {
+      uncache(name, offset, size);
+      done(bytes.map(look));
+    });
+  }
   void append(const std::string& name, SharedView bytes, Done<> done) override;
   void sync(const std::string& name, Done<> done) override;
   void remove(const std::string& name, Done<> done) override;

@@ -72,6 +72,22 @@ TEST_F(RealDisk, LargeAppendsLieEndToEndWhereverTheyBeginAndEnd) {
   EXPECT_TRUE(await<Bytes>(&Disk::read, "log", 0, GiB).value() == bytes(all));
 }
 
+TEST_F(RealDisk, AnInspectionSeesJustItsBytesWhereverTheyBeginAndEnd) {
+  std::string all;
+  while (all.size() < MiB) all += std::to_string(all.size());
+  ASSERT_TRUE(append("log", all) && await(&Disk::sync, "log") && append("log", "mark"));
+  all += "mark";
+  for (const std::size_t offset :
+       {std::size_t{0}, std::size_t{4095}, MiB - 4096, all.size(), all.size() + 9, 2 * MiB})
+    for (const std::size_t size : {std::size_t{1}, 4 * KiB, 600 * KiB + 1, 2 * MiB}) {
+      std::optional<Bytes> seen;
+      ASSERT_TRUE(await(&Disk::inspect, "log", offset, size,
+                        [&](ByteView given) { seen.emplace(given.begin(), given.end()); }));
+      EXPECT_TRUE(seen == bytes(all.substr(std::min(offset, all.size()), size))) << offset << " " << size;
+    }
+  EXPECT_FALSE(await(&Disk::inspect, "none", 0, 1, [](ByteView) { ADD_FAILURE(); }));
+}
+
 TEST_F(RealDisk, FilesThatEndUnsyncedDoNotAllStayOpen) {
   const auto descriptors = [] {
     return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
