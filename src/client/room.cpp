@@ -14,6 +14,10 @@ std::string size_text(double bytes) {
   return bytes < 10.0 * GiB ? fmt::format("{:.0f} MiB", bytes / MiB) : fmt::format("{:.1f} GiB", bytes / GiB);
 }
 
+// A job that a small sample puts within this share of the room is taken without the dearer samples. Those
+// could refuse it only if the small one had missed several times as many lasting particles as it found.
+constexpr double plainly_fitting_share = 0.25;
+
 // A sample reads much wind for few steps, and could take longer than the job itself.
 std::chrono::duration<double> sampling_time(const job::Job& job) {
   constexpr double steps_for_each_second = 5e9;
@@ -28,8 +32,7 @@ struct Estimate {
 };
 
 // The packing comes first, since it says how far the sample must go to pass the room.
-Estimate estimate(const job::Submission& submission, double room) {
-  const auto time = sampling_time(submission.job);
+Estimate estimate(const job::Submission& submission, double room, std::chrono::duration<double> time) {
   const Packing packing = sample_packing(submission, time / 4);
   const auto packed = [&](const physics::SampledSize& size) {
     const double records = size.bytes_min * size.share_of_records;
@@ -63,7 +66,12 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
   if (seeds > std::max<double>(usable, control::seed_piece_bytes))
     return tl::unexpected(room->lacks_room_for_seeds(static_cast<std::uint64_t>(seeds), job.copies));
   if (seeds + most <= usable) return {};
-  const auto [least, packed, is_whole] = estimate(submission, usable - seeds);
+  const auto time = sampling_time(job);
+  const auto began = std::chrono::steady_clock::now();
+  if (physics::sample_stays_within(submission, plainly_fitting_share * (usable - seeds), time / 8)) return {};
+  const std::chrono::duration<double> spent = std::chrono::steady_clock::now() - began;
+  const auto [least, packed, is_whole] =
+      estimate(submission, usable - seeds, std::max(time - spent, time / 2));
   const auto all_copies = [&](double bytes) { return size_text(bytes * job.copies); };
   if (seeds + packed <= usable) {
     if (seeds + least > usable)

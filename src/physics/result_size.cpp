@@ -15,6 +15,7 @@ using Clock = std::chrono::steady_clock;
 
 // The small one gets further where wind is dear to read, and the large one gives a closer bound.
 constexpr std::array<std::uint64_t, 2> sample_sizes{512, 32};
+constexpr std::uint64_t screened_size = 128;
 // So many particles may have gone another way than all of the sample, with a chance of one in 20,000.
 constexpr double unseen_particles = 10, standard_errors = 4;
 constexpr std::size_t kept_bytes_max = 64 * MiB;
@@ -73,12 +74,26 @@ class Sample final : public Outlet {
         {all * (mean - standard_errors * error) * (1 - unseen_particles / count), sum, one_record_each});
   }
 
+  // Of the whole job, if it is like the sample: what it has made so far, and that if all who are left last.
+  std::pair<double, double> bytes_so_far_and_at_most() const {
+    const auto all = static_cast<double>(job_.trajectories());
+    const double lasting = result_bytes_if_all_last(job_) / all,
+                 scale = all / static_cast<double>(lives_.size());
+    double so_far = 0, at_most = 0;
+    for (const auto& [trajectory, life] : lives_) {
+      so_far += bytes_in(life);
+      at_most += life.has_ended ? bytes_in(life) : lasting;
+    }
+    return {scale * so_far, scale * at_most};
+  }
+
   SampledSize size() const { return {.bytes_min = bytes_min(), .share_of_records = share_of_records()}; }
 
  private:
   struct Life {
     std::uint64_t records = 0;
     Step first = 0, last = 0;  // of those
+    bool has_ended = false;
   };
 
   double bytes_in(const Life& life) const {
@@ -102,7 +117,10 @@ class Sample final : public Outlet {
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
     append(waiting_[{window, member_, brick}], particles);
   }
-  void arrive(ByteView particles) override { ended_ += particles.size() / job_.particle_bytes(); }
+  void arrive(ByteView particles) override {
+    for (; !particles.empty(); particles = particles.subspan(job_.particle_bytes()), ++ended_)
+      lives_[job::ParticleView(particles.data()).trajectory()].has_ended = true;
+  }
   void add(std::span<const sums::Entry>) override {}
 
   const job::Job& job_;
@@ -129,9 +147,11 @@ std::vector<Trajectory> draw_sample(const job::Submission& submission, std::uint
   return drawn;
 }
 
-// Returns whether they have all ended.
+// Until `time_max`, or until `grace` after its start if the sample `has_told` enough. Returns whether they
+// have all ended.
 bool trace_sample(const job::Submission& submission, std::span<const Trajectory> trajectories,
-                  const IsEnough& is_enough, std::chrono::duration<double> time_max, Sample& sample) {
+                  const std::function<bool()>& has_told, std::chrono::duration<double> grace,
+                  std::chrono::duration<double> time_max, Sample& sample) {
   const auto deadline = Clock::now() + time_max;
   const std::uint64_t size = trajectories.size();
   auto job = std::make_shared<job::Job>(submission.job);
@@ -156,10 +176,8 @@ bool trace_sample(const job::Submission& submission, std::span<const Trajectory>
     sample.take(static_cast<std::uint32_t>(id / job->seeding.count), windows.containing(header.step),
                 bricks.containing(header.position), particle);
   }
-  // A quick sample goes on to its end, so that a refusal can give the whole figure.
-  const auto soon = Clock::now() + time_max / 8;
-  while (Clock::now() < (is_enough(sample.size()) ? soon : deadline) &&
-         sample.make_a_visit(*stepper, provider)) {
+  const auto soon = Clock::now() + grace;
+  while (Clock::now() < (has_told() ? soon : deadline) && sample.make_a_visit(*stepper, provider)) {
   }
   return sample.have_all_ended();
 }
@@ -176,8 +194,11 @@ SampledSize sample_result_bytes(const job::Submission& submission, const IsEnoug
   SampledSize best;
   for (const std::uint64_t size : sample_sizes) {
     Sample sample(submission.job, false);
-    const bool is_whole = trace_sample(submission, draw_sample(submission, size), is_enough,
-                                       time_max / sample_sizes.size(), sample);
+    // A quick sample goes on to its end, so that a refusal can give the whole figure.
+    const auto its_time = time_max / sample_sizes.size();
+    const bool is_whole = trace_sample(
+        submission, draw_sample(submission, size), [&] { return is_enough(sample.size()); }, its_time / 8,
+        its_time, sample);
     if (sample.bytes_min() > best.bytes_min) best = sample.size();
     best.is_whole = is_whole;
     if (is_enough(best) || best.is_whole) break;
@@ -185,11 +206,24 @@ SampledSize sample_result_bytes(const job::Submission& submission, const IsEnoug
   return best;
 }
 
+bool sample_stays_within(const job::Submission& submission, double bytes_max,
+                         std::chrono::duration<double> time_max) {
+  Sample sample(submission.job, false);
+  bool stays_within = false;
+  const auto has_told = [&] {
+    const auto [so_far, at_most] = sample.bytes_so_far_and_at_most();
+    stays_within = at_most <= bytes_max;
+    return stays_within || so_far > bytes_max;
+  };
+  trace_sample(submission, draw_sample(submission, screened_size), has_told, {}, time_max, sample);
+  return stays_within;
+}
+
 SampledTracks sample_tracks(const job::Submission& submission, std::span<const Trajectory> trajectories,
                             std::chrono::duration<double> time_max) {
   Sample sample(submission.job, true);
   const bool is_whole = trace_sample(
-      submission, trajectories, [](const SampledSize&) { return false; }, time_max, sample);
+      submission, trajectories, [] { return false; }, {}, time_max, sample);
   return {std::move(sample).tracks(), is_whole};
 }
 

@@ -25,6 +25,11 @@ using IsEnough = std::function<bool(const SampledSize&)>;
 SampledSize sample_result_bytes(const job::Submission& submission, const IsEnough& is_enough,
                                 std::chrono::duration<double> time_max);
 
+// Whether a small sample shows within `time_max` that the results take at most `bytes_max`. Its particles
+// count as lasting to the end until they have ended, so it is quick where most are brief.
+bool sample_stays_within(const job::Submission& submission, double bytes_max,
+                         std::chrono::duration<double> time_max);
+
 struct SampledTracks {
   std::map<Trajectory, job::Track> tracks;  // without their endings
   bool is_whole = false;
