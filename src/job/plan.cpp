@@ -24,8 +24,7 @@ constexpr double record_s = 200e-9;  // on its whole way to two disks
 constexpr double leg_s_min = 0.4, leg_s_max = 20;
 constexpr std::uint64_t legs_min = 2, legs_wanted = 16, leg_steps_min = 200;
 constexpr std::uint64_t checkpoints_bytes_unfelt = 16 * MiB;  // on a node, in the whole job
-// The larger holds where it leaves `legs_wanted`, since the last leg is stored while nothing is stepped.
-constexpr std::uint64_t record_bytes_per_checkpoint_byte_min = 6, record_bytes_per_checkpoint_byte = 12;
+constexpr std::uint64_t record_bytes_per_checkpoint_byte = 6;
 constexpr std::uint64_t home_bytes_min =
     256;  // for a trajectory; with less, legs would be mostly checkpoints
 constexpr std::uint64_t chunk_bytes_wanted = 4 * MiB;
@@ -77,13 +76,9 @@ Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t legs =
       std::max({legs_min, legs_within(checkpoints_bytes_unfelt, 0),
                 legs_within(checkpoints_bytes_unfelt / 4, 3), static_cast<std::uint64_t>(run_s / leg_s_max)});
-  const auto legs_outweighed = [&](std::uint64_t times) {
-    return 1 + steps / every * job.record_bytes() / (times * checkpoint_bytes(job));
-  };
-  const std::uint64_t outweighed =
-      std::min<std::uint64_t>(std::clamp(legs_wanted, legs_outweighed(record_bytes_per_checkpoint_byte),
-                                         legs_outweighed(record_bytes_per_checkpoint_byte_min)),
-                              run_s / leg_s_min);
+  const std::uint64_t outweighed = std::min<std::uint64_t>(
+      1 + steps / every * job.record_bytes() / (record_bytes_per_checkpoint_byte * checkpoint_bytes(job)),
+      run_s / leg_s_min);
   // Where records are many the last leg is half as long, since nothing is stepped while it is stored.
   std::uint64_t leg = outweighed >= legs ? divide_up(2 * steps, 2 * outweighed - 1) : divide_up(steps, legs);
   if (leg < every) return leg;
