@@ -78,8 +78,9 @@ Result<CopiedFolders> CopiedFolders::open(const std::vector<fs::path>& folders) 
   }
   for (const store::ClusterId cluster : copies.clusters_) {
     for (const fs::path& folder : folders) {
-      Result<std::set<JobId>> noted = deploy::deletions_in(folder, cluster, 0);
-      noted ? copies.deleted_.merge(*noted) : void(copies.all_notes_read_ = tl::unexpected(noted.error()));
+      const Result<store::Affirmations> noted = deploy::deletions_in(folder, cluster, 0);
+      noted ? store::merge(copies.deleted_, *noted)
+            : void(copies.all_notes_read_ = tl::unexpected(noted.error()));
     }
   }
   return copies;
@@ -93,8 +94,7 @@ std::set<JobId> CopiedFolders::jobs() const {
 }
 
 CopiedJob CopiedFolders::job(JobId id) const {
-  CopiedJob found{id, deleted_.contains(id)};
-  if (!deleted_.contains(id) && !all_notes_read_) found.is_deleted = tl::unexpected(all_notes_read_.error());
+  CopiedJob found{id};
   store::Deed deed;
   std::string trouble;
   for (const fs::path& path : paths_of(deeds_, id)) {
@@ -102,6 +102,10 @@ CopiedJob CopiedFolders::job(JobId id) const {
     if (file && file->cluster && !clusters_.contains(*file->cluster))
       found.is_deleted = failure(path.string() + " could not be read at first, so run this again");
     file ? store::merge(deed, std::move(file->deed)) : void(trouble = file.error().message);
+  }
+  if (found.is_deleted) {
+    const bool is_noted = deleted_.contains(id) && deleted_.at(id) >= deed.stamp.affirmed;
+    found.is_deleted = is_noted ? Result<bool>(true) : all_notes_read_.map([] { return false; });
   }
   const auto kept = stored::decode<control::KeptRecord>(deed.record);
   const auto job = stored::decode<job::Job>(deed.definition);

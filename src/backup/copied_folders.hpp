@@ -5,7 +5,7 @@
 #include <set>
 
 #include "backup/archive.hpp"
-#include "store/paper.hpp"
+#include "store/paper_files.hpp"
 
 namespace tidewright::backup {
 
@@ -51,7 +51,7 @@ class CopiedFolders {
   Chunks chunks_of(const Shards& all) const;
 
  private:
-  std::set<JobId> deleted_;
+  store::Affirmations deleted_;
   std::set<store::ClusterId> clusters_;  // whose notes were looked for
   Result<> all_notes_read_;
   std::multimap<JobId, std::filesystem::path> deeds_, results_, seeds_;

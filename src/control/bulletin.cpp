@@ -109,7 +109,10 @@ void Bulletin::apply(const News& news) {
   }
   for (const auto& [job, entry] : news.jobs) {
     jobs_[job] = entry.value;
-    if (entry.value.state == JobState::deleted) deleted_.insert(job);
+    if (entry.value.state == JobState::deleted)
+      deleted_.insert(job);
+    else
+      deleted_.erase(job);
   }
   whole_ |= !news.more;
   version_ = news.version;
@@ -118,6 +121,19 @@ void Bulletin::apply(const News& news) {
 void Bulletin::refresh(const JobStatus& status) {
   if (const auto known = jobs_.find(status.id); known != jobs_.end()) known->second = status;
 }
+
+const JobStatus* Bulletin::restored_from(JobId former) const {
+  if (!whole_) return nullptr;  // a tombstone for `former` may be yet to come
+  const JobStatus* found = nullptr;
+  for (const auto& [id, job] : jobs_) {
+    if (!job.digest || std::ranges::count(job.former_ids, former) == 0) continue;
+    if (found != nullptr && !found->is_copy_of(job)) return nullptr;
+    found = &job;
+  }
+  return found;
+}
+
+Tombstone Bulletin::tombstone(JobId job) const { return jobs_.at(job).tombstone.value_or(Tombstone()); }
 
 bool Bulletin::is_deleted(JobId job) const {
   const auto known = jobs_.find(job);

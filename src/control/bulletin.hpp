@@ -80,6 +80,9 @@ class Bulletin {
   const std::shared_ptr<const membership::View>& view() const { return view_; }  // never null
   const std::map<JobId, JobStatus>& jobs() const { return jobs_; }
   bool is_deleted(JobId job) const;
+  Tombstone tombstone(JobId job) const;  // of one that is
+  // The done job that has this former id. Null if there is none, or if several differ in their results.
+  const JobStatus* restored_from(JobId former) const;
   // By the word of the present coordinator; and whether that has once told all that it knew.
   const std::set<JobId>& deleted() const { return deleted_; }
   bool is_whole() const { return whole_; }

@@ -54,6 +54,22 @@ struct Shortage {
   }
 };
 
+// What etcd, and through the bulletin every node, keeps of a deletion.
+struct Tombstone {
+  std::uint64_t affirmed = 0;  // the last restore that the deletion is known to follow: see store::Stamp
+  // Etcd had lost the deletion, and has it from a node's note. Like that note, it does not end a later
+  // restore.
+  bool is_from_notes = false;
+
+  bool spares(const store::Stamp& deed) const {
+    return is_from_notes && deed.rank != store::Rank::deleted && deed.affirmed > affirmed;
+  }
+  void fields(auto& visit) {
+    visit(1, affirmed);
+    visit(2, is_from_notes);
+  }
+};
+
 struct JobStatus {
   JobId id = 0;
   std::string name;
@@ -82,7 +98,8 @@ struct JobStatus {
   // A restored job gets a new id, so that no note of a deletion and no old chunk can be taken for its own.
   // These are the ids of the back-ups that it came through, oldest first.
   std::vector<JobId> former_ids;
-  std::optional<HighWaterMark> mark;  // unless it has been done. A running job's is not sent to the nodes
+  std::optional<HighWaterMark> mark;   // unless it has been done. A running job's is not sent to the nodes
+  std::optional<Tombstone> tombstone;  // of a job that was deleted by 0.18.0 or later
 
   // Tells the run that was confirmed from any other.
   std::uint64_t results() const { return digest.value_or(job::Digest()).low ^ sums.value_or(0); }
@@ -126,6 +143,7 @@ struct JobStatus {
     visit(122, sums);
     visit(130, former_ids);
     visit(150, mark);
+    visit(160, tombstone);
   }
 };
 

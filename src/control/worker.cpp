@@ -16,8 +16,9 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
   release_inventory(pulse.beat);
   if (std::exchange(erased_as_of_, bulletin_.version()) != bulletin_.version()) erase_deleted();
   count_noted();
-  if (std::exchange(buried_as_of_, bulletin_.version()) != bulletin_.version()) {
-    for (const JobId job : bulletin_.deleted()) store_.bury(job);
+  if (store_.has_read_deeds() && std::exchange(buried_as_of_, bulletin_.version()) != bulletin_.version()) {
+    for (const JobId job : bulletin_.deleted())
+      if (is_deleted_here(job)) store_.bury(job, bulletin_.tombstone(job).affirmed);
   }
 
   const std::size_t nodes = bulletin_.view()->members.size();
@@ -97,11 +98,20 @@ void Worker::start_and_stop(const Beat& beat, const Directive& directive) {
   }
 }
 
+// A deed that the tombstone spares keeps the job on this node, until the coordinator has it back.
+bool Worker::is_deleted_here(JobId job) const {
+  if (!bulletin_.is_deleted(job)) return false;
+  const Tombstone tombstone = bulletin_.tombstone(job);
+  if (!store_.has_read_deeds()) return !tombstone.is_from_notes;
+  const auto deed = store_.deeds().find(job);
+  return deed == store_.deeds().end() || !tombstone.spares(deed->second.stamp);
+}
+
 // Only on a tombstone: a job that is merely unknown might mean that the registry has been lost.
 void Worker::erase_deleted() {
   for (const JobId job : store_.jobs()) {
-    if (bulletin_.is_deleted(store::seeds_id(job))) store_.erase(job);
-    if (!bulletin_.is_deleted(job) || started_.contains(job)) continue;
+    if (is_deleted_here(store::seeds_id(job))) store_.erase(job);
+    if (!is_deleted_here(job) || started_.contains(job)) continue;
     log_.info("job {}: erasing, since it was deleted", job_id_text(job));
     store_.erase(job);
   }
@@ -173,7 +183,10 @@ void Worker::feed_deeds() {
   std::map<JobId, store::Holding> deeds;
   for (const auto& [job, filed] : store_.deeds()) {
     const bool is_note = filed.stamp.rank == store::Rank::deleted;
-    if (is_note == std::ranges::binary_search(untold_, job)) deeds.emplace(job, as_holding(job, filed));
+    const bool raises_tombstone = is_note && bulletin_.deleted().contains(job) &&
+                                  filed.stamp.affirmed > bulletin_.tombstone(job).affirmed;
+    if (raises_tombstone || is_note == std::ranges::binary_search(untold_, job))
+      deeds.emplace(job, as_holding(job, filed));
   }
   for (const JobId job : untold_) deeds.emplace(job, as_holding(job, {.stamp = {store::Rank::deleted}}));
   if (deeds == deeds_fed_) return;
@@ -231,6 +244,7 @@ Answer Worker::answer(const Question& question, NodeId self, bool knows_jobs) co
       if (known->second.state == JobState::deleted) return no_such_job(status->job);
       return known->second;
     }
+    if (const JobStatus* copy = bulletin_.restored_from(status->job)) return *copy;
   } else if (const auto* definition = std::get_if<ask::Definition>(&question)) {
     const auto known = std::ranges::find(remembered_, definition->job, &Remembered::id);
     if (known != remembered_.end()) return *known->job;

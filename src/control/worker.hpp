@@ -34,6 +34,7 @@ class Worker {
   void remember(JobId id, ByteView definition);
   void start_and_stop(const Beat& beat, const Directive& directive);
   void trace(ledger::TraceOrder order);
+  bool is_deleted_here(JobId job) const;
   void erase_deleted();
   void count_noted();
   bool has_ended_here(JobId id) const;

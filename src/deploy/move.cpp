@@ -189,15 +189,17 @@ fs::path place_for_old_file(fs::path place, const ClusterFile& old, const Cluste
 }
 
 // The deletions that are to be in force once a back-up is opened. It changes nothing.
-Result<std::set<JobId>> deletions_of_backup(store::IdleFolders folders, const ClusterFile& old,
-                                            Verdict verdict) {
-  std::set<JobId> deleted;
+Result<store::Affirmations> deletions_of_backup(store::IdleFolders folders, const ClusterFile& old,
+                                                Verdict verdict) {
+  store::Affirmations all;
   for (const store::IdleFolder* folder : folders) {
-    Result<std::set<JobId>> noted = deletions_in(folder->name(), old.id(), old.opening);
+    const Result<store::Affirmations> noted = deletions_in(folder->name(), old.id(), old.opening);
     TW_TRY(noted);
-    deleted.merge(*noted);
+    store::merge(all, *noted);
   }
-  const Result<std::set<JobId>> disputed = store::stored_among(deleted, folders, old.id());
+  Result<store::Affirmations> deleted = store::without_void(all, folders, old.id());
+  TW_TRY(deleted);
+  const Result<std::set<JobId>> disputed = store::stored_among(*deleted, folders, old.id());
   TW_TRY(disputed);
   if (!disputed->empty() && !verdict.keep && !verdict.drop) {
     return bad_input(fmt::format(
@@ -208,7 +210,7 @@ Result<std::set<JobId>> deletions_of_backup(store::IdleFolders folders, const Cl
   for (const JobId job : *disputed) {
     fmt::print(stderr, "tidewright: job {:016x} is in the back-up, but was deleted: {} it\n", job,
                verdict.keep ? "keeping" : "dropping");
-    if (verdict.keep) deleted.erase(job);
+    if (verdict.keep) deleted->erase(job);
   }
   return deleted;
 }
@@ -237,7 +239,7 @@ Result<> deal_folders(const fs::path& root, const Move& move, const ClusterFile&
   };
   // New folders are made only once nothing can be refused.
   std::vector<store::IdleFolder*> all;
-  Result<std::set<JobId>> deleted;
+  Result<store::Affirmations> deleted;
   for (const bool with_new_ones : {false, true}) {
     all.clear();
     for (std::size_t index = 0; index < paths.size(); ++index) {
@@ -280,7 +282,7 @@ Result<ClusterFile> open_folders(const std::vector<fs::path>& data_folders, cons
     all.push_back(&folders.emplace_back(path, std::move(*locks)));
   }
   TW_TRY(store::check_papers(all, old.id(), old.opening));
-  const Result<std::set<JobId>> deleted = deletions_of_backup(all, old, verdict);
+  const Result<store::Affirmations> deleted = deletions_of_backup(all, old, verdict);
   TW_TRY(deleted);
   Result<ClusterFile> next = old.moved(old.etcd, 0);
   TW_TRY(next);

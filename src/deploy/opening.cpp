@@ -93,7 +93,7 @@ Result<> mark_opening(const fs::path& data, const ClusterFile& cluster) {
       .and_then(std::bind_front(take_over, data, cluster));
 }
 
-Result<std::set<JobId>> deletions_in(const fs::path& data, store::ClusterId cluster, store::Opening own) {
+Result<store::Affirmations> deletions_in(const fs::path& data, store::ClusterId cluster, store::Opening own) {
   const auto marks = marks_in(data, cluster);
   TW_TRY(marks);
   std::set<store::Opening> seals{own};
@@ -102,27 +102,24 @@ Result<std::set<JobId>> deletions_in(const fs::path& data, store::ClusterId clus
     for (const auto& [mark, opening] : *marks) seals.insert(mark.extension() == sealed_suffix ? opening : 0);
   const Result<std::string> notes = notes_in(data);
   TW_TRY(notes);
-  std::set<JobId> jobs;
-  for (const store::Opening opening : seals)
-    jobs.merge(store::burials_in(std::as_bytes(std::span(*notes)), store::burial_seal(cluster, opening)));
+  store::Affirmations jobs;
+  for (const store::Opening opening : seals) {
+    store::Affirmations ended;
+    for (const JobId job :
+         store::burials_in(std::as_bytes(std::span(*notes)), store::burial_seal(cluster, opening), ended))
+      jobs[job] = std::max(jobs[job], ended[job]);
+  }
   return jobs;
 }
 
 // The notes have both seals while the mark changes.
-Result<> take_over(const fs::path& data, const ClusterFile& cluster, const std::set<JobId>& deleted) {
+Result<> take_over(const fs::path& data, const ClusterFile& cluster, const store::Affirmations& deleted) {
   const Result<std::string> old = notes_in(data);
   TW_TRY(old);
   if (old->empty() && deleted.empty()) return set_mark(data, cluster);
-  // These deletions are decided, so each note must outrank the folder's deed, whatever a restore wrote there.
-  store::Affirmations ended;
-  for (const JobId job : deleted) {
-    const Result<std::string> file = platform::read_text(data / store::deed_name(job));
-    if (!file) continue;
-    const store::Stamp stamp =
-        store::deed_file_in(std::as_bytes(std::span(*file)), job, cluster.id()).deed.stamp;
-    if (stamp.affirmed > 0) ended[job] = stamp.affirmed;
-  }
-  const Bytes lines = store::burial_lines(deleted, store::burial_seal(cluster.id(), cluster.opening), ended);
+  std::set<JobId> jobs;
+  for (const auto& [job, affirmed] : deleted) jobs.insert(job);
+  const Bytes lines = store::burial_lines(jobs, store::burial_seal(cluster.id(), cluster.opening), deleted);
   const std::string own(reinterpret_cast<const char*>(lines.data()), lines.size());
   TW_TRY(platform::write_private(data / store::burials_name, *old + own));
   TW_TRY(set_mark(data, cluster));

@@ -4,11 +4,10 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 
 #include "base/ids.hpp"
 #include "platform/real/cluster_file.hpp"
-#include "store/paper.hpp"
+#include "store/paper_files.hpp"
 
 namespace tidewright::deploy {
 
@@ -22,12 +21,12 @@ Result<> check_same_opening(const std::filesystem::path& data, const platform::C
 Result<> mark_opening(const std::filesystem::path& data, const platform::ClusterFile& cluster);
 
 // The deletions that a folder notes under the seal of its owner, which has this opening unless it is marked
-// as another's.
-Result<std::set<JobId>> deletions_in(const std::filesystem::path& data, store::ClusterId cluster,
-                                     store::Opening own);
+// as another's. Some may be void: see store::Stamp::affirmed.
+Result<store::Affirmations> deletions_in(const std::filesystem::path& data, store::ClusterId cluster,
+                                         store::Opening own);
 
 // Makes `cluster` the folder's owner, and these its only notes. If it is stopped, deletions_in() loses none.
 Result<> take_over(const std::filesystem::path& data, const platform::ClusterFile& cluster,
-                   const std::set<JobId>& deleted);
+                   const store::Affirmations& deleted);
 
 }  // namespace tidewright::deploy

@@ -26,8 +26,8 @@ enum class Rank : std::uint8_t {
 struct Stamp {
   Rank rank = Rank::none;
   std::uint64_t results = 0;  // part of their digest, once there is one
-  // Raised by each restore that confirms the job. A note of a deletion has the value that its node's deed had
-  // then. If that is lower than the job's, the note is older than the restore, and void.
+  // Raised by each restore that confirms the job. A note of a deletion has the value that the job had
+  // then. If that is lower than the job's now, the note is older than the restore, and void.
   std::uint64_t affirmed = 0;
   std::uint32_t former_ids = 0;  // how many the record has
 

@@ -96,11 +96,16 @@ std::size_t size_of_page(ByteView rest) try {
 
 }  // namespace
 
+void merge(Affirmations& notes, const Affirmations& other) {
+  for (const auto& [job, affirmed] : other) notes[job] = std::max(notes[job], affirmed);
+}
+
 Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal, const Affirmations& ended) {
   Bytes lines;
   for (const JobId job : jobs) {
     std::string line = burial_of(job, seal);
-    if (ended.contains(job)) line += burial_of(ended.at(job), affirmation_seal(job, seal));
+    if (ended.contains(job) && ended.at(job) > 0)
+      line += burial_of(ended.at(job), affirmation_seal(job, seal));
     append(lines, std::as_bytes(std::span(line)));
   }
   return lines;

@@ -15,9 +15,11 @@ constexpr std::size_t burial_bytes = 33;
 
 // A note counts only under the seal that it was written with.
 constexpr std::uint64_t burial_seal(ClusterId cluster, Opening opening) { return cluster ^ opening; }
-// For each job that a restore had confirmed before it was deleted, its Stamp::affirmed at that time.
+// For deleted jobs, their Stamp::affirmed at that time. It is 0 unless a restore had confirmed the job.
 using Affirmations = std::map<JobId, std::uint64_t>;
-// The note of a job in `ended` is followed by a line with that value.
+// Adds the jobs of `other`, and keeps the greater of each number.
+void merge(Affirmations& notes, const Affirmations& other);
+// The note of a job with a number in `ended` is followed by a line with that value.
 Bytes burial_lines(const std::set<JobId>& jobs, std::uint64_t seal, const Affirmations& ended = {});
 // Appended to the notes, these take back the earlier ones of those jobs.
 Bytes pardon_lines(const std::set<JobId>& jobs, std::uint64_t seal);

@@ -131,24 +131,18 @@ void Papers::file(JobId job, Deed deed) {
   next();
 }
 
-void Papers::bury(JobId job) {
-  if (!loaded_) buried_unread_.insert(job);
+void Papers::bury(JobId job, std::uint64_t affirmed) {
+  if (filed_.contains(job)) affirmed = std::max(affirmed, filed_.at(job).stamp.affirmed);
+  if (unwritten_.contains(job)) affirmed = std::max(affirmed, unwritten_.at(job).stamp.affirmed);
+  const bool is_raised = affirmed > ended(job);
   // A pardon may be on its way to the disk, so the note is then written again behind it.
-  if (pardons_.erase(job) == 0 && !buried_.insert(job).second) return;
+  if (pardons_.erase(job) == 0 && !buried_.insert(job).second && !is_raised) return;
   unrecorded_.insert(job);
-  if (filed_.contains(job)) note_ended(job, filed_.at(job).stamp.affirmed);
-  if (unwritten_.contains(job)) note_ended(job, unwritten_.at(job).stamp.affirmed);
+  if (is_raised) ended_[job] = affirmed;
+  if (ended(job) > 0) set(job, {});
   if (sizes_.contains(job)) unwanted_.insert(job);
   // Many come at once, and share a sync.
   if (!std::exchange(burials_due_, true)) later_([this] { next(); });
-}
-
-void Papers::note_ended(JobId job, std::uint64_t affirmed) {
-  if (affirmed > ended(job)) {
-    ended_[job] = affirmed;
-    unrecorded_.insert(job);
-  }
-  if (ended(job) > 0) filed_[job] = note_of(ended(job));
 }
 
 void Papers::pardon(JobId job) {
@@ -171,7 +165,6 @@ void Papers::next() {
     } else if (!unread_.empty()) {
       load(unread_.extract(unread_.begin()).value());
     } else if (!std::exchange(loaded_, true)) {
-      buried_unread_.clear();
       changed_();
     } else {
       checking_all_ = false;
@@ -236,10 +229,13 @@ void Papers::write_burials() {
     return;
   Bytes lines = burial_lines(unrecorded_, seal_, ended_);
   const std::size_t bytes = lines.size();
-  append(burials_name, std::move(lines), [this, bytes, jobs = unrecorded_](bool synced) {
+  Affirmations written;
+  for (const JobId job : unrecorded_) written[job] = ended(job);
+  append(burials_name, std::move(lines), [this, bytes, written = std::move(written)](bool synced) {
     if (burials_size_) *burials_size_ += bytes;
     burials_unsure_ = !synced;
-    if (synced) std::erase_if(unrecorded_, [&](JobId job) { return jobs.contains(job); });
+    for (const auto& [job, affirmed] : written)
+      if (synced && affirmed == ended(job)) unrecorded_.erase(job);
     burials_lost_ &= !synced;
   });
 }
@@ -261,7 +257,7 @@ void Papers::write_pardons() {
 }
 
 void Papers::load(JobId job) {
-  if (buried_.contains(job) && buried_unread_.erase(job) == 0) return remove(job);
+  if (buried_.contains(job)) return remove(job);
   busy_ = true;
   const auto take = [this, job](const Salvage& got) {
     const DeedFile contents = deed_file_in(got.bytes, job, cluster_);
@@ -274,11 +270,7 @@ void Papers::load(JobId job) {
       sizes_.try_emplace(job);
       flawed_.insert(job);
     }
-    // Only bury() leads here with a buried job. A note that is merely found on the disk may be older than the
-    // deed.
-    if (buried_.contains(job)) {
-      note_ended(job, contents.deed.stamp.affirmed);
-      burials_due_ = true;
+    if (buried_.contains(job)) {  // during the read
       set(job, {});
       return finish();
     }

@@ -34,8 +34,8 @@ class Papers {
   void read(JobId job, std::function<void(Deed)> done);
   // Reads the job's file again, from the device.
   void check(JobId job);
-  // Notes for good that the job was deleted, and then removes its deed.
-  void bury(JobId job);
+  // Notes for good that the job was deleted, and then removes its deed. See Store::bury().
+  void bury(JobId job, std::uint64_t affirmed);
   // Finds the files that are new, changed or gone.
   void on_listing(const Log::Listing& listing);
 
@@ -44,7 +44,6 @@ class Papers {
   void finish();
   void pardon(JobId job);  // the job leaves buried() once that is synced
   std::uint64_t ended(JobId job) const { return ended_.contains(job) ? ended_.at(job) : 0; }
-  void note_ended(JobId job, std::uint64_t affirmed);
   void load_burials();
   void write_burials();
   void write_pardons();
@@ -77,7 +76,6 @@ class Papers {
 
   std::set<JobId> buried_, unrecorded_;  // the latter are not yet on the disk
   std::set<JobId> pardons_;              // of buried_: those to be taken back
-  std::set<JobId> buried_unread_;  // before their deeds were read, which may say what the deletion ended
   Affirmations ended_;
   std::optional<std::uint64_t> burials_size_;
   std::uint64_t burials_credit_bytes_ = 0;  // for rereading them

@@ -95,22 +95,28 @@ std::set<JobId> all_of(const std::vector<std::set<JobId>>& sets) {
   return jobs;
 }
 
-// Returns the jobs that were deleted. Notes from before a job's last restore are taken back: see Stamp.
+// Whether a deed has a restore that came after the deletion: see Stamp::affirmed.
+Result<bool> is_void(JobId job, std::uint64_t ended, std::span<Listed> all, ClusterId cluster) {
+  std::uint64_t affirmed = 0;
+  TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
+    affirmed = std::max(affirmed, deed_file_in(file, job, cluster).deed.stamp.affirmed);
+    return true;
+  }));
+  return affirmed > ended;
+}
+
+// Returns the jobs that were deleted. Void notes are taken back.
 Result<std::set<JobId>> spread_burials(std::span<Listed> all, std::size_t staying, ClusterId cluster,
                                        std::uint64_t seal) {
   const auto noted = read_burials(all, seal);
   TW_TRY(noted);
   Affirmations ended;
-  for (const Listed& listed : all)
-    for (const auto& [job, affirmed] : listed.ended) ended[job] = std::max(ended[job], affirmed);
+  for (const Listed& listed : all) merge(ended, listed.ended);
   std::set<JobId> buried;
   for (const JobId job : all_of(*noted)) {
-    std::uint64_t affirmed = 0;
-    TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
-      affirmed = std::max(affirmed, deed_file_in(file, job, cluster).deed.stamp.affirmed);
-      return true;
-    }));
-    if (affirmed <= (ended.contains(job) ? ended.at(job) : 0)) buried.insert(job);
+    const Result<bool> is_outranked = is_void(job, ended[job], all, cluster);
+    TW_TRY(is_outranked);
+    if (!*is_outranked) buried.insert(job);
   }
   for (std::size_t index = 0; index < staying; ++index) {
     std::set<JobId> news, pardoned;
@@ -301,7 +307,19 @@ Result<> check_papers(IdleFolders folders, ClusterId cluster, Opening opening) {
   return {};
 }
 
-Result<std::set<JobId>> stored_among(const std::set<JobId>& jobs, IdleFolders folders, ClusterId cluster) {
+Result<Affirmations> without_void(const Affirmations& notes, IdleFolders folders, ClusterId cluster) {
+  std::vector<Listed> all;
+  TW_TRY(list_into(all, folders));
+  Affirmations valid;
+  for (const auto& [job, ended] : notes) {
+    const Result<bool> is_outranked = is_void(job, ended, all, cluster);
+    TW_TRY(is_outranked);
+    if (!*is_outranked) valid[job] = ended;
+  }
+  return valid;
+}
+
+Result<std::set<JobId>> stored_among(const Affirmations& jobs, IdleFolders folders, ClusterId cluster) {
   std::vector<Listed> all;
   TW_TRY(list_into(all, folders));
   std::set<JobId> with_chunks, stored;

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "platform/disk.hpp"
-#include "store/paper.hpp"
+#include "store/paper_files.hpp"
 
 namespace tidewright::store {
 
@@ -29,8 +29,11 @@ bool is_paper(const std::string& name);
 // Bad input if one holds a job of another cluster. Fails too if no copy of some paper can be read.
 Result<> check_papers(IdleFolders folders, ClusterId cluster, Opening opening);
 
+// Those notes of deletions that no later restore outranks, by the deeds in these folders.
+Result<Affirmations> without_void(const Affirmations& notes, IdleFolders folders, ClusterId cluster);
+
 // Those of the jobs that have a deed in some folder, and chunks in some. Fails if it cannot tell.
-Result<std::set<JobId>> stored_among(const std::set<JobId>& jobs, IdleFolders folders, ClusterId cluster);
+Result<std::set<JobId>> stored_among(const Affirmations& jobs, IdleFolders folders, ClusterId cluster);
 
 // Has a new registry await these. regroup() does so for those that stay.
 Result<> list_disks(IdleFolders folders, ClusterId cluster, Opening opening);

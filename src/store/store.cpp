@@ -288,7 +288,9 @@ void Store::read_deed(JobId job, std::function<void(Deed)> done) {
   parts_->papers.read(job, std::move(done));
 }
 
-void Store::bury(JobId job) { parts_->papers.bury(job); }
+void Store::bury(JobId job, std::uint64_t affirmed) { parts_->papers.bury(job, affirmed); }
+
+bool Store::has_read_deeds() const { return parts_->papers.loaded(); }
 
 const std::map<JobId, Filed>& Store::deeds() const { return parts_->papers.filed(); }
 

@@ -109,8 +109,10 @@ class Store final : public Keeper {
   void file(JobId job, Deed deed);
   // Gives whatever is intact. It may never call back.
   void read_deed(JobId job, std::function<void(Deed)> done);
-  // Keeps a note for good that the job was deleted, and then removes its deed.
-  void bury(JobId job);
+  // Keeps a note for good that the job was deleted, and then removes its deed. The note has the greater
+  // of `affirmed` and the deed's Stamp::affirmed, so the deeds must have been read.
+  void bury(JobId job, std::uint64_t affirmed = 0);
+  bool has_read_deeds() const;
   const std::map<JobId, Filed>& deeds() const;
   const std::set<JobId>& buried() const;
   bool has_noted_burials() const;  // all of those are synced

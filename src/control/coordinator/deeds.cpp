@@ -21,6 +21,8 @@ constexpr Duration overdue_after = 5s, turn_awaited_for = 10min;
 constexpr Duration fetch_again_after = 2s;
 constexpr std::size_t slow_link_bytes_each_second = MiB;
 
+Tombstone tombstone_of(const JobRecord& record) { return record.status.tombstone.value_or(Tombstone()); }
+
 Stamp stamp_of(const JobStatus& status) {
   switch (status.state) {
     case JobState::deleted: return {Rank::deleted};
@@ -33,7 +35,7 @@ Stamp stamp_of(const JobStatus& status) {
 
 Stamp stamp_of(const JobRecord& record) {
   Stamp stamp = stamp_of(record.status);
-  stamp.affirmed = record.affirmed;
+  stamp.affirmed = std::max(record.affirmed, tombstone_of(record).affirmed);
   stamp.former_ids = static_cast<std::uint32_t>(record.status.former_ids.size());
   return stamp;
 }
@@ -68,7 +70,25 @@ void Deeds::forget(NodeId node) {
   }
 }
 
-const JobRecord* Deeds::recorded(JobId id) const { return book_.was_dropped(id) ? nullptr : book_.find(id); }
+const JobRecord* Deeds::recorded(JobId id) const {
+  const JobRecord* record = book_.find(id);
+  if (record == nullptr || record->dropped) return nullptr;
+  const Tombstone tombstone = tombstone_of(*record);
+  const auto is_spared = [&](const auto& each) { return tombstone.spares(each.second.stamp); };
+  return tombstone.is_from_notes && jobs_.contains(id) && std::ranges::any_of(jobs_.at(id).filed, is_spared)
+             ? nullptr
+             : record;
+}
+
+JobStatus Deeds::deletion_of(JobId id) const {
+  const JobRecord* record = book_.find(id);
+  Tombstone tombstone{.affirmed = record != nullptr ? stamp_of(*record).affirmed : 0};
+  if (jobs_.contains(id)) {
+    for (const auto& [node, filed] : jobs_.at(id).filed)
+      tombstone.affirmed = std::max(tombstone.affirmed, filed.stamp.affirmed);
+  }
+  return {.id = id, .state = JobState::deleted, .tombstone = tombstone};
+}
 
 // Notes of the job's deletion that ended an earlier affirmation, or none, are void. See
 // store::Stamp::affirmed.
@@ -89,9 +109,9 @@ Stamp Deeds::best(JobId id) const {
   const std::uint64_t serial = noted_.contains(id) ? affirmed(id) : 0;
   for (const auto& [node, filed] : jobs_.at(id).filed) {
     if (is_void(filed, serial)) continue;
-    if (filed.stamp.rank == Rank::deleted) return filed.stamp;
-    if (!nodes_.view().alive(node)) continue;
-    defined |= filed.defined;
+    const bool is_note = filed.stamp.rank == Rank::deleted;
+    if (!is_note && !nodes_.view().alive(node)) continue;
+    defined |= filed.defined || is_note;
     if (filed.stamp.rank > best.rank || filed.stamp.revises(best)) best = filed.stamp;
   }
   return defined ? best : Stamp();
@@ -396,12 +416,18 @@ void Deeds::restore() {
 
   for (const JobId id : lacking) fetch(id);
   std::size_t burials = 0;
-  for (const JobId id : returning_) {
-    if (best(id).rank != Rank::deleted) {
-      fetch(id);
-    } else if (burials++ < burials_per_pulse_max) {
-      book_.end({.id = id, .state = JobState::deleted}, [](Result<>) {});
-    }
+  const auto bury = [&](JobId id, bool is_from_notes) {
+    if (burials++ >= burials_per_pulse_max) return;
+    JobStatus deletion = deletion_of(id);
+    deletion.tombstone->is_from_notes = is_from_notes;
+    book_.end(deletion, [](Result<>) {});
+  };
+  for (const JobId id : returning_) best(id).rank == Rank::deleted ? bury(id, true) : fetch(id);
+  // A note may know of a restore that its tombstone does not. The other nodes then learn of it too.
+  for (const JobId id : noted_) {
+    const JobRecord* record = recorded(id);
+    if (record != nullptr && record->status.state == JobState::deleted && best(id).revises(stamp_of(*record)))
+      bury(id, tombstone_of(*record).is_from_notes);
   }
 }
 

@@ -54,6 +54,8 @@ class Deeds {
   bool is_superseded(JobId id) const;
   // Whether enough deeds have the record as it is now, with what a restore has added.
   bool is_revised(JobId id) const;
+  // The status to record when a client deletes the job. It follows every restore that is known.
+  JobStatus deletion_of(JobId id) const;
 
  private:
   struct Sent {
@@ -78,6 +80,7 @@ class Deeds {
     store::Stamp stamp;
   };
 
+  // Null also if the upload was dropped, or if a deed has a restore that the tombstone spares.
   const JobRecord* recorded(JobId id) const;
   std::uint64_t affirmed(JobId id) const;
   store::Stamp best(JobId id) const;

@@ -168,10 +168,12 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   }
   if (id && record == nullptr) {
     // A successor might have taken it, so only a write made since the question came can rule that out.
-    if (tenure_.held_at() > ticket.came_at) {
-      // A former id serves for reading, unless it was deleted here. The status tells the client the new one.
-      if (const auto restored = status != nullptr ? book_.restored_from(*id) : std::nullopt)
-        return try_to_answer(ticket, ask::Status{.job = *restored, .exact = status->exact});
+    const bool is_current = tenure_.held_at() > ticket.came_at;
+    // A former id serves for reading, unless it was deleted here. The status tells the client the new one.
+    if (const auto restored = status != nullptr ? book_.restored_from(*id) : std::nullopt;
+        restored && (is_current || outlook_.registry_lost))
+      return try_to_answer(ticket, ask::Status{.job = *restored, .exact = status->exact});
+    if (is_current) {
       if (disks_.may_lack_disks() && !book_.restored_from(*id)) {
         reply(ticket,
               Error{Error::Kind::failure,

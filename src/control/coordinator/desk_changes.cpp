@@ -102,7 +102,7 @@ void Desk::withdraw(const Ticket& ticket, JobId id) {
   if (record != nullptr && !record->is_open()) return wait(ticket, ask::Submit{id});
   if (deeds_.is_returning(id) || book_.is_damaged(id) || (record == nullptr && outlook_.gathering))
     return reply(ticket, not_now("the nodes are still telling which jobs they hold"));
-  book_.end({.id = id, .state = JobState::deleted}, [this, ticket, id](Result<> written) {
+  book_.end(deeds_.deletion_of(id), [this, ticket, id](Result<> written) {
     if (written) platform_.log.info("job {}: withdrawn, since its `submit` has given up", job_id_text(id));
     reply(ticket, written ? no_such_job(id) : written.error());
   });
@@ -126,16 +126,16 @@ void Desk::cancel(const Ticket& ticket, JobId id) {
 void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
   const ask::Delete awaited{question.job, true};
   const JobRecord* record = book_.find(question.job);
-  if (record != nullptr && record->status.state == JobState::deleted &&
-      !(record->dropped && (deeds_.is_returning(question.job) || deeds_.is_stranded(question.job)))) {
+  if (record != nullptr && record->status.state == JobState::deleted && !deeds_.is_returning(question.job) &&
+      !deeds_.is_stranded(question.job)) {
     return question.repeated ? wait(ticket, awaited) : reply(ticket, deny(question.job));
   }
   // What is left of a life that this one has replaced would otherwise be a lost job again.
   for (const JobId former : record != nullptr ? record->status.former_ids : std::vector<JobId>()) {
     if ((deeds_.is_on_a_living_node(former) || book_.is_damaged(former)) && deeds_.is_superseded(former))
-      book_.end({.id = former, .state = JobState::deleted}, [](Result<>) {});
+      book_.end(deeds_.deletion_of(former), [](Result<>) {});
   }
-  book_.end({.id = question.job, .state = JobState::deleted}, [this, ticket, awaited](Result<> written) {
+  book_.end(deeds_.deletion_of(question.job), [this, ticket, awaited](Result<> written) {
     written ? wait(ticket, awaited) : reply(ticket, written.error());
   });
 }

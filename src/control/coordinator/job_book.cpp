@@ -401,7 +401,8 @@ void JobBook::cache_outcomes(JobId id, ByteView sealed) {
 
 void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
   if (status.state == JobState::deleted) {
-    return write({.status = {.id = status.id, .state = JobState::deleted}, .uploading = false},
+    return write({.status = {.id = status.id, .state = JobState::deleted, .tombstone = status.tombstone},
+                  .uploading = false},
                  {.erase_prefixes = {keys::data(status.id)}}, std::move(done));
   }
   write_with_outcomes({with_status(*find(status.id), status), outcomes}, std::move(done));
@@ -436,7 +437,7 @@ void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done)
   KeptRecord whole = kept;
   whole.record.restored = true;
   if (definition == nullptr) return write_with_outcomes(whole, std::move(done));
-  whole.record.uploading = find(id) == nullptr || was_dropped(id);
+  whole.record.uploading = find(id) == nullptr || find(id)->status.state == JobState::deleted;
   write_definition(whole, std::move(definition), 0, std::move(done));
 }
 

@@ -146,6 +146,70 @@ TEST(Histories, ADeletionAfterARestoreOutlastsAnEtcdThatGoesBack) {
   }
 }
 
+TEST(Histories, NodesThatMissedARestoreKeepTheDeletionThatFollowedIt) {
+  Cluster cluster(5);
+  finish(cluster, 1);
+  cluster.world.run_for(10s);
+  for (const std::size_t node : {3, 4}) cluster.nodes[node].machine->kill();
+  cluster.world.run_for(5s);
+  ASSERT_EQ(restore(cluster, 2, cluster.status(1)), 1U);
+  cluster.world.run_for(5s);
+  start_with_registry(cluster, cluster.world.registry.backup(), {3, 4});
+  ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+  start_with_registry(cluster, {}, {0, 1, 2, 3, 4});
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+}
+
+// The client deletes the job while neither etcd nor any node present knows of the restore.
+TEST(Histories, ADeletionLearnsOfTheRestoreThatItFollowed) {
+  Cluster cluster(5);
+  finish(cluster, 1);
+  cluster.world.run_for(10s);
+  const Backup before = cluster.world.registry.backup();
+  for (const std::size_t node : {3, 4}) cluster.nodes[node].machine->kill();
+  cluster.world.run_for(5s);
+  ASSERT_EQ(restore(cluster, 2, cluster.status(1)), 1U);
+  cluster.world.run_for(5s);
+  start_with_registry(cluster, before, {3, 4});
+  cluster.world.run_for(10s);
+  ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+  cluster.start(0);
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  start_with_registry(cluster, {}, {1, 2, 3, 4});
+  forget_lost_disks(cluster);
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+}
+
+TEST(Histories, OldNotesThatAreAloneWithAnOldEtcdEraseNoRestoredJob) {
+  for (const bool changes_coordinator : {false, true}) {
+    Cluster cluster(5);
+    const job::Digest digest = finish(cluster, 1);
+    cluster.world.run_for(10s);
+    const JobStatus done = cluster.status(1);
+    const Backup before = cluster.world.registry.backup();
+    for (const std::size_t node : {0, 1, 2}) cluster.nodes[node].machine->kill();
+    ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+    start_with_registry(cluster, before, {0, 1, 2});
+    cluster.world.run_for(10s);
+    ASSERT_EQ(restore(cluster, 2, done), 1U);
+    start_with_registry(cluster, before, {3, 4});
+    forget_lost_disks(cluster);
+    cluster.world.run_for(20s);
+    ASSERT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+
+    if (changes_coordinator) cut_power(cluster);
+    start_the_stopped(cluster);
+    cluster.world.run_for(30s);
+    expect_done(cluster, 1, digest);
+    for (const Cluster::Node& node : cluster.nodes) EXPECT_TRUE(node.store->buried().empty());
+    ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+    start_with_registry(cluster, {}, {0, 1, 2, 3, 4});
+    EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  }
+}
+
 TEST(Histories, AForgottenDisksNoteStillEndsAJobThatNoRestoreHasFound) {
   Cluster cluster(5);
   revive_by_forgetting(cluster);
