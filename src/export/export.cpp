@@ -58,7 +58,7 @@ Result<job::Digest> write_as(const job::Job& job, const Request& request, const 
                                                    : provenance(job, request.range, digest, is_partial);
   global.emplace_back("tidewright_without_nan", names_without_nan(layout, *tally));
   if (request.condition)
-    global.emplace_back("tidewright_condition", platform::without_secrets(*request.condition));
+    global.emplace_back("tidewright_condition", platform::without_possible_secrets(*request.condition));
   TW_TRY(writer.finish(global));
   TW_TRY((*draft)->publish(job, request.overwrite));
   if (tally->prefixes > 0 && request.on_losses) request.on_losses(tally->prefixes);

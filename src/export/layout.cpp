@@ -202,16 +202,17 @@ job::TrajectoryRange Layout::range_of(std::uint64_t first, std::uint64_t end) co
 
 Attributes provenance(const job::Job& job, const job::Digest& digest, bool partial) {
   const std::string& builtin = job.physics.builtin;
-  const std::string text = platform::without_secrets(job::without_comments(job.text));
+  const std::string text = platform::without_possible_secrets(job::without_comments(job.text));
   Attributes attributes = {
       {"Conventions", "CF-1.11"},
-      {"title", job.name.empty() ? "trajectories" : platform::without_secrets(job.name)},
+      {"title", job.name.empty() ? "trajectories" : platform::without_possible_secrets(job.name)},
       {"source", "Tidewright " + job.engine},
       {"history", fmt::format("{:%FT%TZ} exported by Tidewright {}", fmt::gmtime(std::time(nullptr)),
                               TIDEWRIGHT_VERSION)},
       {"tidewright_version", job.engine},
       {"tidewright_job", text},
-      {"tidewright_physics", builtin.empty() ? platform::without_secrets(job.physics.source) : builtin},
+      {"tidewright_physics",
+       builtin.empty() ? platform::without_possible_secrets(job.physics.source) : builtin},
       {"tidewright_members", static_cast<std::int32_t>(job.field.members)},
       {"tidewright_start", job.timeline.start},
       {"tidewright_digest", digest.hex()},

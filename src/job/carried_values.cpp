@@ -22,8 +22,8 @@ void check_flaws(const Origin& earlier, const LastRecords::Variable& variable, c
 bool may_be_borrowed(const LastRecords& last, const LastRecords::Variable& variable, const Job& job) {
   const auto same = std::ranges::find(job.field.variables, variable.name, &field::Variable::name);
   return job.physics.builtin.empty() &&
-         boost::trim_copy(platform::without_secrets(last.physics)) ==
-             boost::trim_copy(platform::without_secrets(job.physics.source)) &&
+         boost::trim_copy(platform::without_possible_secrets(last.physics)) ==
+             boost::trim_copy(platform::without_possible_secrets(job.physics.source)) &&
          same != job.field.variables.end() && are_same_units(variable.units, same->units);
 }
 

@@ -72,6 +72,8 @@ bool may_lie_in(const std::string& pattern, const std::string& place) {
 bool may_lead_to(const std::string& web_url, const std::string& object_url) {
   if (!boost::istarts_with(web_url, "http")) return false;
   const platform::Url web(web_url);
+  // The job does not keep a URL whose "@" might have ended a password.
+  if (web.host == "...") return object_url.find('@') != object_url.npos;
   const std::string path = platform::percent_decoded(web.rest),
                     place = object_url.substr(std::strlen("s3://"));
   const std::size_t slash = place.find('/');

@@ -59,11 +59,11 @@ std::string program_without_secrets(const std::string& program) {
   const Json hidden = Json::parse(
       program,
       [](int, Json::parse_event_t, Json& value) {
-        if (value.is_string()) value = platform::without_secrets(value.get<std::string>());
+        if (value.is_string()) value = platform::without_possible_secrets(value.get<std::string>());
         return true;
       },
       false);
-  return hidden.is_discarded() ? platform::without_secrets(program) : hidden.dump();
+  return hidden.is_discarded() ? platform::without_possible_secrets(program) : hidden.dump();
 }
 
 }  // namespace
@@ -81,7 +81,7 @@ void hide_parameters(Job& job, const std::function<std::string(const std::string
   const auto in_text = [&](std::string& text) {
     if (!has_url(text)) return;
     for (const std::string& url : spaced) boost::replace_all(text, url, platform::as_one_word(url));
-    text = platform::without_secrets(std::move(text));
+    text = platform::without_possible_secrets(std::move(text));
   };
   EveryString{in_text, [&](platform::Object& object) { object.path = hidden(object.path); }}.walk(job);
 

@@ -160,6 +160,49 @@ std::size_t end_of_joined_literals(std::string_view text, std::size_t quote) {
   return quote;
 }
 
+// The program spells each URL as one word, and its messages must say which file is meant. In a user's text
+// nothing marks a URL's end, and whatever can be read as a secret is one.
+enum class Author : std::uint8_t { program, user };
+
+std::size_t end_of_unquoted(std::string_view text, std::size_t first, Author author) {
+  const std::string_view line = text.substr(first, text.find_first_of("\r\n\"", first) - first);
+  const bool is_one_word = author == Author::program ||
+                           (has_login(Url(line)) && is_prose(line) && line.find_first_of("?#") == line.npos);
+  return first + (is_one_word ? std::min(line.find_first_of(ends_of_urls), line.size()) : line.size());
+}
+
+std::string hide_secrets(std::string text, Author author) {
+  std::size_t quote = text.npos;  // braces may hold several URLs before it
+  for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
+    std::size_t first = at;
+    while (first > 0 && (!is_sign(text[first - 1]) || text[first - 1] == '+')) --first;
+    if (first == at) continue;
+    if (quote == text.npos || quote < at) quote = end_of_joined_literals(text, closing_quote(text, first));
+    const bool is_quoted = quote != text.npos;
+    const std::size_t start = at + 3, end = is_quoted ? quote : end_of_unquoted(text, first, author);
+    const std::string_view whole = std::string_view(text).substr(first, end - first);
+    const Url parts(whole);
+    std::string url = text.substr(start, end - start);
+    // In a bucket, "?" and "=" may be a wildcard and part of a name.
+    std::size_t query = has_secret_parameter(parts) ? url.find_first_of("?#;")
+                        : is_in_bucket(whole)       ? url.npos
+                                                    : sign_before_hidden(url);
+    const bool is_doubted = author == Author::user && !is_in_bucket(whole) && !parts.host.empty();
+    if (is_doubted) query = std::min(query, url.find('#'));
+    if (query != url.npos)
+      url.replace(query + 1, url.find_last_not_of(is_quoted ? "" : ":;,'])") - query, "...");
+    // The first "@" may be that of a mail address, and the password may go on past the seeming host.
+    const bool may_go_on = parts.has_login && parts.rest.find('@') != url.npos;
+    if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos && !may_go_on)
+      url.erase(0, login + 1);
+    else if (has_login(parts) || (is_doubted && !parts.port.empty() && parts.rest.find('@') != url.npos))
+      url = "...";  // a password with "/", "?" or "#" in it has no clear end
+    text.replace(start, end - start, url);
+    if (is_quoted) quote = start + url.size();
+  }
+  return text;
+}
+
 }  // namespace
 
 Url::Url(std::string_view text) {
@@ -205,37 +248,9 @@ Result<> check_pattern(const std::string& pattern) {
                    ":// is not supported; give a path, or an http://, https://, s3:// or gs:// URL");
 }
 
-std::string without_secrets(std::string text) {
-  std::size_t quote = text.npos;  // braces may hold several URLs before it
-  for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
-    std::size_t first = at;
-    while (first > 0 && (!is_sign(text[first - 1]) || text[first - 1] == '+')) --first;
-    if (first == at) continue;
-    if (quote == text.npos || quote < at) quote = end_of_joined_literals(text, closing_quote(text, first));
-    const bool is_quoted = quote != text.npos;
-    const std::size_t start = at + 3,
-                      end =
-                          is_quoted ? quote : std::min(text.find_first_of(ends_of_urls, start), text.size());
-    const std::string_view whole = std::string_view(text).substr(first, end - first);
-    const Url parts(whole);
-    std::string url = text.substr(start, end - start);
-    // In a bucket, "?" and "=" may be a wildcard and part of a name.
-    const std::size_t query = has_secret_parameter(parts) ? url.find_first_of("?#;")
-                              : is_in_bucket(whole)       ? url.npos
-                                                          : sign_before_hidden(url);
-    if (query != url.npos)
-      url.replace(query + 1, url.find_last_not_of(is_quoted ? "" : ":;,']") - query, "...");
-    // The first "@" may be that of a mail address, and the password may go on past the seeming host.
-    const bool may_go_on = parts.has_login && parts.rest.find('@') != url.npos;
-    if (const std::size_t login = url.rfind('@', url.find('/')); login != url.npos && !may_go_on)
-      url.erase(0, login + 1);
-    else if (has_login(parts))
-      url = "...";  // a password with "/", "?" or "#" in it has no clear end
-    text.replace(start, end - start, url);
-    if (is_quoted) quote = start + url.size();
-  }
-  return text;
-}
+std::string without_secrets(std::string text) { return hide_secrets(std::move(text), Author::program); }
+
+std::string without_possible_secrets(std::string text) { return hide_secrets(std::move(text), Author::user); }
 
 std::string as_one_word(std::string url) {
   const bool is_one_url = has_scheme(url) && url.find_first_of(ends_of_urls) > url.find("://");

@@ -27,6 +27,9 @@ Result<> check_for_secrets(std::string_view text);
 Result<> check_pattern(const std::string& pattern);
 // A text as it may be shown: its URLs lack their logins and parameters, any of which may be a secret.
 std::string without_secrets(std::string text);
+// The same for a text that a user wrote, and that is to be stored. A URL may go on to the end of its line,
+// and loses also its anchor, and all of itself if its port and path can be read as a password.
+std::string without_possible_secrets(std::string text);
 // The same request, spelt so that without_secrets() finds its login and parameters in any message.
 std::string as_one_word(std::string url);
 // Of what is hidden in one URL. `npos` if it has none, or is not a web server's.

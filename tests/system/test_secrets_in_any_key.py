@@ -103,7 +103,6 @@ def test_restore_leaves_out_a_password_that_an_earlier_version_stored(start_clus
     assert any(b"127.0.0.1/table.nc" in data for data in stored) and not any(b"madeup" in data for data in stored)
 
 
-@pytest.mark.xfail(strict=True, reason="last-08")
 @pytest.mark.parametrize(
     "name",
     [
