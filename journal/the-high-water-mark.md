@@ -26,6 +26,18 @@ They were weighed by reading. Only the chosen one was built.
 | In the job's record | While a record is written, `cancel` and done wait, and its status is in doubt. Deeds rely on a record not changing after the end. |
 | Counting legs with one copy, as 0.16.0 did | One lost node and a `cancel` then leave a cluster unhealthy for good, over legs that nobody was promised. |
 
+## The mark on the nodes' disks
+
+Every `move` loses etcd, and [the mark with it](bugs/bug-tidemark-03-a-move-forgets-the-high-water-mark.md). So `MarkCopies` sends the mark's legs to three nodes, one more than a leg's holders. Each appends a page with that number alone to the job's deed.
+Deeds are already reported to every coordinator, reread, carried by `move` and erased by `delete`, so no new file or message was needed. After two seconds two disks will do.
+
+| Option | Why not |
+|---|---|
+| Count no disk of a job whose mark was lost | It holds up every drain after a `move` and a `cancel`. |
+| Append the whole record, with the bands | Some KiB for each rise would fill a deed's 64 MiB within hours. The legs are all that `stored_until` confirms. |
+| Write the disks and etcd side by side | It saves a pulse, but a new coordinator could show nothing until the disks had confirmed again. |
+| Every node notes what the pulse says | A sync on every disk for each leg, and no confirmation. |
+
 ## What went, and what stays
 
 Gone are `most_legs_stored`, `is_first_coordinator`, `legs_kept`, `unrecorded_share`, `may_have_gone_back`, the client's count of silent nodes, and the wait for any two restarting nodes.
@@ -33,6 +45,6 @@ The list of uncounted disks stays only for jobs whose mark may be too low: an ea
 
 - Legs beyond `stored_until` that were stored in a coordinator's last 0.2 s, or that no coordinator heard of, are not marked.
 - With over 256 shards, such unmarked legs can make up for lost ones beyond `stored_until` in the same band.
-- If all of etcd is lost, a stopped job's mark goes back to that of its end, and a running job's to what the disks then hold. Only if both holders of a leg are lost too does that go unnoticed.
+- If all of etcd is lost, a stopped job's mark goes back to that of its end, and a running job's to its confirmed legs and what the disks then hold.
 - The mark does not say who held a leg, so it does not settle custody-03.
 - It goes back with etcd, so it does not settle durable-69: the two histories there still have the same bytes.

@@ -12,7 +12,9 @@ store::Holding as_holding(JobId job, const store::Filed& filed) {
           .shard = deed_shard,
           .first_leg = static_cast<std::uint32_t>(filed.stamp.rank),
           .end_leg = filed.defined ? 1U : 0U,
-          .tally = {.digest = {filed.stamp.results, filed.stamp.affirmed}, .steps = filed.stamp.former_ids},
+          .tally = {.digest = {filed.stamp.results, filed.stamp.affirmed},
+                    .steps = filed.stamp.former_ids,
+                    .bytes = filed.legs_stored},
           .synced = !filed.doubted};
 }
 
@@ -21,7 +23,8 @@ store::Filed filed_in(const std::vector<store::Holding>& holdings) {
   return {holdings[0].end_leg > 0,
           {static_cast<store::Rank>(holdings[0].first_leg), holdings[0].tally.digest.low,
            holdings[0].tally.digest.high, static_cast<std::uint32_t>(holdings[0].tally.steps)},
-          !holdings[0].synced};
+          !holdings[0].synced,
+          static_cast<std::uint32_t>(holdings[0].tally.bytes)};
 }
 
 bool counts_as(const store::Filed& filed, store::Stamp needed) {

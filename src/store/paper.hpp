@@ -58,15 +58,17 @@ struct Stamp {
 struct Deed {
   Bytes definition;
   Bytes record;
-  Stamp stamp;  // of the record
+  Stamp stamp;                    // of the record
+  std::uint32_t legs_stored = 0;  // twice and by every shard, while it was unfinished. Only a few deeds say
 
   std::size_t bytes() const { return definition.size() + record.size(); }
   void fields(auto& visit) {
     visit(1, definition);
     visit(2, record);
     visit(3, stamp);
+    visit(100, legs_stored);
   }
-  void serialize(auto& archive) { archive(definition, record, stamp); }
+  void serialize(auto& archive) { archive(definition, record, stamp, legs_stored); }
 };
 
 // How much of a deed is on a disk. One that is doubted may be read, but is not known to be durable.
@@ -74,7 +76,11 @@ struct Filed {
   bool defined = false;
   Stamp stamp;
   bool doubted = false;
+  std::uint32_t legs_stored = 0;
 
+  static Filed of(const Deed& deed) {
+    return {!deed.definition.empty(), deed.stamp, false, deed.legs_stored};
+  }
   bool operator==(const Filed&) const = default;
 };
 

@@ -147,6 +147,7 @@ std::optional<JobId> deed_named_by(const std::string& name) {
 
 void merge(Deed& deed, Deed part) {
   if (!part.definition.empty()) deed.definition = std::move(part.definition);
+  deed.legs_stored = std::max(deed.legs_stored, part.legs_stored);
   if (part.record.empty() || !part.stamp.replaces(deed.stamp)) return;
   deed.record = std::move(part.record);
   deed.stamp = part.stamp;
@@ -174,6 +175,10 @@ Bytes pages_to_add(Deed deed, Filed& filed, JobId job, ClusterId cluster) {
   if (!deed.record.empty() && deed.stamp.replaces(filed.stamp)) {
     filed.stamp = deed.stamp;
     add_page(pages, {cluster, job, {.record = std::move(deed.record), .stamp = deed.stamp}});
+  }
+  if (deed.legs_stored > filed.legs_stored) {
+    filed.legs_stored = deed.legs_stored;
+    add_page(pages, {cluster, job, {.legs_stored = deed.legs_stored}});
   }
   return pages;
 }

@@ -274,7 +274,7 @@ void Papers::load(JobId job) {
       set(job, {});
       return finish();
     }
-    Filed found{!contents.deed.definition.empty(), contents.deed.stamp};
+    Filed found = Filed::of(contents.deed);
     const bool is_news = !filed_.contains(job) || filed_.at(job) != found;
     if (filed_.contains(job) && has_lost(filed_.at(job), found)) check_all();
     found.doubted = found != Filed() && is_news && unsure_.contains(job);
@@ -362,7 +362,7 @@ void Papers::read(JobId job, std::function<void(Deed)> done) {
   read_file(platform_.disk, deed_name(job), [this, job, done = std::move(done)](const Salvage& got) {
     --reads_;
     Deed deed = deed_file_in(got.bytes, job, cluster_).deed;
-    if (filed_.contains(job) && filed_.at(job) != Filed{!deed.definition.empty(), deed.stamp}) check(job);
+    if (filed_.contains(job) && filed_.at(job) != Filed::of(deed)) check(job);
     done(std::move(deed));
   });
 }

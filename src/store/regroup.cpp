@@ -147,7 +147,7 @@ Result<> spread_deed(JobId job, std::span<Listed> all, std::size_t staying, Clus
   std::vector<Filed> filed;
   TW_TRY(read_each(all, deed_name(job), [&](ByteView file) {
     Deed deed = deed_file_in(file, job, cluster).deed;
-    filed.push_back({!deed.definition.empty(), deed.stamp});
+    filed.push_back(Filed::of(deed));
     merge(best, std::move(deed));
     return is_whole(best);
   }));

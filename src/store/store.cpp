@@ -280,7 +280,8 @@ void Store::drop_seeds(JobId job) {
 
 void Store::file(JobId job, Deed deed) {
   // A deed is filed as its job is taken, and as it ends: when its seeds, and its results, are whole.
-  for (const JobId id : {seeds_id(job), job}) parts_->manifest.note(id);
+  if (deed.bytes() > 0)
+    for (const JobId id : {seeds_id(job), job}) parts_->manifest.note(id);
   parts_->papers.file(job, std::move(deed));
 }
 

@@ -152,7 +152,12 @@ void Coordinator::on_holdings(NodeId node, InventoryDelta::Key key,
                               const std::vector<store::Holding>& holdings) {
   const auto [id, shard] = key;
   deeds_changed_ |= shard == deed_shard;
-  if (shard == deed_shard) return deeds_->report(node, id, filed_in(holdings));
+  if (shard == deed_shard) {
+    const store::Filed filed = filed_in(holdings);
+    marks_.copies().report(node, id, filed);
+    if (supervisors_.contains(id) && filed.legs_stored > supervisors_.at(id).mark().legs) on_mark(id);
+    return deeds_->report(node, id, filed);
+  }
   if (seeds_.report(node, key, holdings, watch_.now())) return;
   if (const auto supervisor = supervisors_.find(id); supervisor != supervisors_.end())
     return supervisor->second.catalog().replace(node, shard, holdings);
@@ -254,7 +259,7 @@ void Coordinator::pulse() {
   sites_.survey(nodes_->census());
   if (disks_->knows_jobs()) deeds_->restore();
   take_stock();
-  marks_.write(supervisors_, book_);
+  marks_.write(supervisors_, book_, *nodes_);
   OrdersByNode orders = disks_->knows_jobs() ? reconcile() : OrdersByNode();
 
   Beat beat{.coordinator = self_.incarnation,

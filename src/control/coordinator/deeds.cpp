@@ -52,6 +52,12 @@ bool has(const store::Filed& filed, Stamp stamp) {
 
 void Deeds::report(NodeId node, JobId id, const store::Filed& filed) {
   Kept& kept = jobs_[id];
+  // The legs are MarkCopies' concern, and rise too often for the job to be judged again each time.
+  if (const auto known = kept.filed.find(node);
+      known != kept.filed.end() &&
+      std::exchange(known->second.legs_stored, filed.legs_stored) != filed.legs_stored &&
+      known->second == filed)
+    return;
   kept.filed[node] = filed;
   if (filed == store::Filed()) kept.filed.erase(node);
   if (kept.sent.contains(node) && has(filed, kept.sent.at(node).stamp)) {

@@ -43,6 +43,7 @@ void MarkBook::load() {
 }
 
 void MarkBook::inform(Supervisor& job) const {
+  job.raise_mark(copies_.highest(job.id()));
   const auto found = marks_.find(job.id());
   if (found == marks_.end()) return;
   found->second ? job.note_durable(*found->second) : job.doubt_mark();
@@ -56,7 +57,8 @@ void MarkBook::read_guard() {
   });
 }
 
-void MarkBook::write(const Supervisors& jobs, const JobBook& book) {
+void MarkBook::write(const Supervisors& jobs, const JobBook& book, Nodes& nodes) {
+  copies_.spread(jobs, nodes);
   if (!loaded_ || busy_ || watch_.now() < due_) return;
   if (!guard_) return read_guard();
 
@@ -67,8 +69,16 @@ void MarkBook::write(const Supervisors& jobs, const JobBook& book) {
   for (std::size_t seen = 0; seen < jobs.size() && risen.size() < puts_max; ++seen, ++each) {
     if (each == jobs.end()) each = jobs.begin();
     if (!each->second.has_mark_risen()) continue;
-    risen[each->first] = each->second.mark();
-    transaction.put.emplace_back(keys::mark(each->first), stored::encode(each->second.mark()));
+    HighWaterMark mark = each->second.mark();
+    if (each->second.is_open()) {
+      const auto known = marks_.find(each->first);
+      const HighWaterMark before =
+          known != marks_.end() ? known->second.value_or(HighWaterMark()) : HighWaterMark();
+      mark.legs = std::min(mark.legs, std::max(before.legs, copies_.confirmed(each->first)));
+      if (mark == before) continue;
+    }
+    transaction.put.emplace_back(keys::mark(each->first), stored::encode(mark));
+    risen[each->first] = std::move(mark);
     next_ = each->first + 1;
   }
   std::vector<JobId> obsolete;

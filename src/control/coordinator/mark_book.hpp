@@ -3,7 +3,7 @@
 // One bounded write is under way at a time, and only a few are made each second.
 #pragma once
 
-#include "control/coordinator/supervisor.hpp"
+#include "control/coordinator/mark_copies.hpp"
 
 namespace tidewright::control {
 
@@ -15,10 +15,11 @@ class MarkBook {
 
   void load();  // unless it has, or is doing so
   bool loaded() const { return loaded_; }
-  // Tells the job what the registry has.
+  // Tells the job what the registry and the nodes' deeds have.
   void inform(Supervisor& job) const;
+  MarkCopies& copies() { return copies_; }
   // Once a pulse. Writes the marks that have risen, and erases those of done and deleted jobs.
-  void write(const Supervisors& jobs, const JobBook& book);
+  void write(const Supervisors& jobs, const JobBook& book, Nodes& nodes);
 
  private:
   void read_guard();
@@ -29,6 +30,7 @@ class MarkBook {
   std::function<void(JobId)> on_durable_;
   std::function<void()> on_loaded_;
 
+  MarkCopies copies_;
   std::map<JobId, std::optional<HighWaterMark>> marks_;  // nothing if it is damaged
   // Each write swaps the guard key, so one that failed and lands late cannot lower a mark.
   std::optional<Tenure::Revision> guard_;  // nothing after a write has failed

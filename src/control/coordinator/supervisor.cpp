@@ -78,6 +78,12 @@ void Supervisor::set_record(const JobRecord& record) {
   if (recorded_.state == JobState::done) note_done();
 }
 
+void Supervisor::raise_mark(std::uint32_t legs) {
+  if (!keeps_mark() || !mark_.raise({.legs = std::min(legs, outline_.legs())})) return;
+  has_mark_risen_ = true;
+  legs_missing_.reset();
+}
+
 void Supervisor::note_durable(const HighWaterMark& mark) {
   durable_mark_.raise(mark);
   mark_.raise(mark);

@@ -61,6 +61,7 @@ class Supervisor {
   void note_durable(const HighWaterMark& mark);
   bool has_mark_risen() const { return has_mark_risen_; }  // above that
   // The registry may once have had a higher one, or none was kept.
+  void raise_mark(std::uint32_t legs);  // to what a node's deed says
   void doubt_mark() { is_mark_in_doubt_ = true; }
   bool is_mark_in_doubt() const { return is_mark_in_doubt_ || was_restored_; }
 

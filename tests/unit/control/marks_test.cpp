@@ -107,6 +107,45 @@ TEST(Marks, HoldUpTheDrainOfOldCopiesOfFoldersUnderANewCoordinator) {
   }
 }
 
+TEST(Marks, OutliveTheRegistryThoughBothHoldersStartOnOldCopies) {
+  for (const bool goes_back : {false, true}) {
+    for (const JobId id : {1, 2, 3, 4, 5}) {  // which chooses the nodes that keep the mark
+      Cluster cluster(5);
+      cluster.submit(id, 1, 1000);
+      cluster.world.run_for(5s);
+      const Backup registry = goes_back ? cluster.world.registry.backup() : Backup();
+      std::map<std::size_t, sim::Drive::Files> old;
+      for (const std::size_t node : holders(cluster)) old[node] = cluster.nodes[node].machine->drive.files();
+      ASSERT_EQ(old.size(), 2U);
+      cluster.world.run_for(30s);
+      const double shown = cluster.status(id).stored_until;
+      cut_power(cluster);
+      cluster.world.registry.go_back_to(registry);
+      for (const auto& [node, files] : old) cluster.nodes[node].machine->drive.replace_with(files);
+      start_the_stopped(cluster);
+      ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Cancel{id})));
+      cluster.world.run_for(5s);
+      const auto status = std::get<JobStatus>(ask_all(cluster, ask::Status{id}));
+      ASSERT_LT(status.stored_until, shown);
+      const job::Job job = Cluster::make_job(1, 1000);
+      EXPECT_GE(job.timeline.time_at(job.leg_begin(status.mark.value().legs)), shown);
+      EXPECT_NE(drain(cluster, old.begin()->first).find("lacks chunks"), std::string::npos);
+    }
+  }
+}
+
+TEST(Marks, RiseThoughOneOfThreeDisksStalls) {
+  Cluster cluster(3);
+  cluster.submit(1, 1, 1000);
+  cluster.world.run_for(5s);
+  for (std::size_t node = 0; node < 3; ++node)
+    if (std::ranges::count(holders(cluster), node) == 0) set_latency(cluster, node, 1000s);
+  cluster.world.run_for(2s);
+  const double before = cluster.status(1).stored_until;
+  cluster.world.run_for(8s);
+  EXPECT_GT(cluster.status(1).stored_until, before);
+}
+
 TEST(Marks, AJobThatLacksNothingHoldsUpNoDrainThoughNodesWereAwayAsItWasCancelled) {
   Cluster cluster(5);
   cluster.submit(1, 6, 1000);

@@ -374,6 +374,7 @@ TEST(VanishedFiles, OfANodeThatWasForgottenHoldUpNoDrainOfItsAddress) {
     if (each.machine->running() != nullptr) remove_files(each, ".chunks");
   cut_power(cluster);
   damage(cluster, keys::marks);
+  for (Cluster::Node& each : cluster.nodes) remove_files(each, ".job");  // deeds have the mark too
   for (std::size_t each = 0; each < cluster.nodes.size(); ++each)
     if (!holders.contains(each)) cluster.start(each);
   cluster.world.run_for(10s);
