@@ -172,10 +172,12 @@ Result<> pin_files(platform::Objects& objects, const Request& request, std::int6
     const platform::Volume disk = platform::disk_of_sighting(known->second->file_system);
     if (!is_new && !disk.is_shared() && !object->checksums &&
         disk != platform::Volume::in(objects.identity_of(object->path))) {
-      object->sighting = {began, objects.sight(object->path).value_or(platform::Sighting()).file_system};
+      object->sighting = objects.sight(object->path).value_or(platform::Sighting());
     } else {
-      object->sighting = {began, known->second->file_system};
+      object->sighting = known->second;
     }
+    object->sighting->time = began;
+    if (object->checksums) object->sighting->medium = 0;  // it is not needed, and would take room in the job
   }
   for (field::File& file : files.files)
     if (!file.joined.empty()) file.object.sighting = file.joined.front().sighting;

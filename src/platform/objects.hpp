@@ -52,11 +52,13 @@ class Checksums {
 struct Sighting {
   std::int64_t time = 0;          // in nanoseconds since 1970
   std::uint64_t file_system = 0;  // 0 if it is unknown
+  std::uint32_t medium = 0;       // likewise. It stays when a disk is attached again as another device
 
   bool operator==(const Sighting&) const = default;
   void fields(auto& visit) {
     visit(1, time);
     visit(2, file_system);
+    visit(100, medium);
   }
 };
 

@@ -84,6 +84,25 @@ def test_a_clone_that_comes_after_submit_is_not_read(machines, tmp_path):
     assert cluster.wait(job_id)["digest"] == reference.digest
 
 
+def test_a_disk_that_comes_back_as_another_device_is_read(machines, tmp_path):
+    if not os.path.exists("/dev/loop-control"):
+        pytest.skip("it needs loop devices")
+    write_wind(tmp_path / "files", "netcdf", is_large=True, size=HUGE)
+    (shared := tmp_path / "shared").mkdir()
+    cluster = machines("truncate -s 16M disk && mkfs.ext4 -q -b 4096 -d files disk && mount -o loop,ro disk shared")
+    job = job_on(tmp_path, "files", "netcdf")
+    reference = Reference(job)
+    with queued(cluster, job):
+        job_id = within(cluster, BINARY, "submit", "--cluster", cluster.file, job_on(tmp_path, "shared", "netcdf"))
+        # `mount -o loop` would take the device that the image already has.
+        device = within(cluster, "losetup", "--find", "--show", "--read-only", tmp_path / "disk")
+        try:
+            within(cluster, "mount", "-o", "ro", device, shared)
+        finally:
+            within(cluster, "losetup", "--detach", device)  # once it is unmounted
+    assert outcome(cluster, job_id)["digest"] == reference.digest
+
+
 def test_links_to_several_disks_are_no_clones(machines, tmp_path):
     for name in "wind", "other":
         (tmp_path / name).mkdir()

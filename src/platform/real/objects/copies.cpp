@@ -1,6 +1,7 @@
 #include "platform/real/objects/copies.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <xxhash.h>
@@ -9,6 +10,7 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -39,6 +41,37 @@ std::string first_word_of(const char* path) {
   std::string text;
   std::ifstream(path) >> text;
   return text;
+}
+
+std::string first_line_of(const fs::path& path) {
+  std::string text;
+  std::ifstream file(path);
+  std::getline(file, text);
+  return text;
+}
+
+// Of a device's folder in sysfs. Empty unless every disk beneath it has a name.
+std::string medium_name(const fs::path& device) {
+  if (const std::string partition = first_line_of(device / "partition"); !partition.empty()) {
+    const std::string disk = medium_name(device / "..");
+    return disk.empty() ? "" : disk + " part " + partition;
+  }
+  if (const std::string image = first_line_of(device / "loop/backing_file"); !image.empty()) {
+    // The time of birth tells an image from a later one that has its inode.
+    struct statx file {};
+    if (::statx(AT_FDCWD, image.c_str(), 0, STATX_INO | STATX_BTIME, &file) != 0 ||
+        !(file.stx_mask & STATX_BTIME))
+      return "";
+    return fmt::format("image {}:{} {} {}.{} {}", file.stx_dev_major, file.stx_dev_minor, file.stx_ino,
+                       file.stx_btime.tv_sec, file.stx_btime.tv_nsec, first_line_of(device / "loop/offset"));
+  }
+  std::set<std::string> beneath;  // a logical volume or an encrypted disk
+  std::error_code error;
+  for (fs::directory_iterator at(device / "slaves", error), end; !error && at != end; at.increment(error))
+    beneath.insert(medium_name(at->path()));
+  if (beneath.empty()) return first_line_of(device / "wwid") + first_line_of(device / "device/wwid");
+  const std::string uuid = first_line_of(device / "dm/uuid");
+  return uuid.empty() || beneath.contains("") ? "" : fmt::format("{} on {}", uuid, fmt::join(beneath, ", "));
 }
 
 Volume disk_here(dev_t device) {
@@ -114,6 +147,12 @@ bool is_on_sighted_disk(const std::string& path, const struct stat& status, std:
     if (struct stat above{}; ::stat(folder.c_str(), &above) == 0 && sighted.may_be(disk_here(above.st_dev)))
       return true;
   return false;
+}
+
+std::uint32_t medium_of(dev_t device) {
+  const std::string name = medium_name(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
+  if (name.empty()) return 0;
+  return static_cast<std::uint32_t>(hash_of(first_word_of("/proc/sys/kernel/random/boot_id") + name)) | 1U;
 }
 
 bool keeps_inodes(const std::string& path) {

@@ -19,6 +19,10 @@ std::uint64_t file_system_of(const std::string& path);
 // False if the file lies on another disk than the one for which file_system_of() gave that number.
 bool is_on_sighted_disk(const std::string& path, const struct stat& status, std::uint64_t file_system);
 
+// A hash of what lies behind a block device, whatever its number, until the machine's next boot. 0 if the
+// kernel does not say. It says nothing across machines, since hypervisors may copy a disk's id with the disk.
+std::uint32_t medium_of(dev_t device);
+
 // False on the file systems whose inodes may change by themselves. There a file is known by its ctime alone.
 bool keeps_inodes(const std::string& path);
 

@@ -47,7 +47,8 @@ auto unreadable(const std::string& path, int error = errno) {
 auto not_the_original(const std::string& path) {
   return unavailable(fmt::format(
       "{} cannot be read: it, or a chunk beside it, has changed since the job was submitted, or is a copy on "
-      "a node that `submit` did not meet (its disk, inode or ctime differs); put the old one back, or submit "
+      "a node that `submit` did not meet (its host name, disk, inode or ctime differs); put the old one "
+      "back, or submit "
       R"(again, with [field] pin = "bytes" if more nodes with copies may come)",
       path));
 }
@@ -160,7 +161,9 @@ Result<Object> FileStore::as_it_is_here(const Object& object) {
 
 std::optional<Sighting> FileStore::sight(const std::string& path) {
   const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
-  return Sighting{now.count(), file_system_of(path)};
+  struct stat status {};
+  return Sighting{now.count(), file_system_of(path),
+                  ::stat(path.c_str(), &status) == 0 ? medium_of(status.st_dev) : 0};
 }
 
 Result<std::uint32_t> FileStore::check(const Object& pinned, int descriptor) {
@@ -176,7 +179,10 @@ Result<std::uint32_t> FileStore::check(const Object& pinned, int descriptor) {
   }
   if (found.edition == pinned.edition && pinned.sighting && !pinned.checksums) {
     const auto check_disk = [&]() -> Result<> {
-      if (is_on_sighted_disk(pinned.path, status, pinned.sighting->file_system)) return {};
+      const Sighting& seen = *pinned.sighting;
+      if (is_on_sighted_disk(pinned.path, status, seen.file_system) ||
+          (seen.medium != 0 && seen.medium == medium_of(status.st_dev)))
+        return {};
       return not_the_original(pinned.path);
     };
     TW_TRY(editions_.check(pinned, found.edition ^ static_cast<std::uint32_t>(status.st_dev), check_disk));
@@ -199,7 +205,7 @@ Result<std::uint32_t> FileStore::check(const Object& pinned, int descriptor) {
 }
 
 Result<> FileStore::check_history(const Object& pinned, const struct stat& status) {
-  const auto [time, file_system] = *pinned.sighting;
+  const auto [time, file_system, medium] = *pinned.sighting;
   const bool is_touched = is_touched_since(status, time);
   if (pinned.checksums) {
     // A change since `submit` fails the job wherever in the file it lies.
