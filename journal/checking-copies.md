@@ -30,6 +30,18 @@ So whatever lets the first job go on traces the second on changed bytes, unless 
 
 `submit` therefore reads files of up to 2 GiB whether or not there are copies, which is a cost to jobs that have none. Beyond that, such a move still fails the job, unless it has checksums.
 
+## A renamed machine
+
+A job pauses if its machine reboots under another name ([last-02](bugs/bug-last-02-a-winds-own-disk-is-taken-for-a-clone.md)). All that is on the disk is the same on a clone, so the evidence must come from elsewhere. These were weighed by reading, and not built.
+
+| Option | Why not |
+|---|---|
+| Checksums for every wind on a local disk | The only sound one. It would also end mirror-02 and large-wind-moved there. But `submit` would read all of every local archive by default, which at 250 MB/s is seven minutes for 100 GB, to spare a rare pause that loses nothing. `pin = "bytes"` is that choice. |
+| The machine id alone | Images are often cloned with it, and then only the name differs. |
+| Trust the data folder that met the original | It may be moved to a machine with a clone of the wind. |
+| The disk's own id, across boots | Hypervisors may copy it with the disk, or give all disks one. The test machine's disk has only a generic serial. So it counts only within one boot. |
+| Nodes take checksums after `submit` | The original may be gone by then, as it is in both scripts. It would shorten the danger, and help mirror-02, but a job's definition never changes. |
+
 ## Wrong guess
 
 That checksums make the time of `submit` needless. An existing test edits a byte that no particle reads, and wants the job to fail. So a file that was touched since is still compared whole, once on each node.
