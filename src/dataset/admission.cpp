@@ -88,6 +88,8 @@ Result<std::uint32_t> Admission::admit(std::size_t v, const Survey& found, field
   if (v == 0 && found.height_apart) field_.vertical.height_apart = found.height_apart;
   if (!firsts_[v]) firsts_[v] = found;
   if (firsts_[v]->flux.counts_upward != found.flux.counts_upward) firsts_[v]->flux.counts_upward.reset();
+  firsts_[v]->flux.is_mean_by_bounds |= found.flux.is_mean_by_bounds;
+  firsts_[v]->flux.is_all_rain |= found.flux.is_all_rain;
   if (!first_ && !found.steady) first_ = found;
   // In a file with a single time, a scalar with none passes for a snapshot.
   const bool is_timeless =

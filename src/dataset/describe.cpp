@@ -165,6 +165,7 @@ class Describer {
           R"(leave it out: [field] wind = ["{}", "{}"])",
           names_[0], names_[1]));
     if (!firsts_[0]->needs_heights) TW_TRY(share_levels(request_, firsts_, field_));
+    const auto if_true = [](bool flag) { return flag ? std::optional(true) : std::nullopt; };
     for (std::size_t v = 0; v < names_.size(); ++v)
       field_.variables.push_back({.name = names_[v],
                                   .units = firsts_[v]->units,
@@ -173,7 +174,9 @@ class Describer {
                                                 firsts_[request_.wind.size() - 1]->axes[2].points.size() > 1,
                                   .steady = firsts_[v]->steady,
                                   .datum = firsts_[v]->datum,
-                                  .counts_upward = firsts_[v]->flux.counts_upward});
+                                  .counts_upward = firsts_[v]->flux.counts_upward,
+                                  .is_mean_by_bounds = if_true(firsts_[v]->flux.is_mean_by_bounds),
+                                  .is_all_rain = if_true(firsts_[v]->flux.is_all_rain)});
     for (auto& [v, periods] : draft_.periods) {
       if (std::ranges::count(periods, periods[0]) == std::ssize(periods)) periods.resize(1);
       field_.variables[v].periods = std::move(periods);

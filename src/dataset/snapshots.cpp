@@ -34,6 +34,15 @@ void add_periods(const std::vector<Record>& records, bool is_first_member, std::
     periods[t] = is_first_member || periods[t] == records[t].period ? records[t].period : NAN;
 }
 
+// A forecast's hour 0 has no sums or means. If the next one covers the time between, it alone is read there,
+// so its record may hold the first one's place. The period of NaN refuses any use of that.
+void fill_first_sum(const std::vector<double>& times, std::vector<Record>& records) {
+  if (times.size() < 2 || records[0].time != times[1] || records[0].period != times[1] - times[0]) return;
+  Record first = records[0];
+  first.time = first.middle = times[0], first.period = NAN;
+  records.insert(records.begin(), first);
+}
+
 }  // namespace
 
 Result<> Snapshots::add_member(const std::string& pattern, const Pairing& pairing,
@@ -70,6 +79,7 @@ Result<> Snapshots::add_member(const std::string& pattern, const Pairing& pairin
     std::ranges::stable_sort(records, {}, &Record::time);
     if (firsts_[v]->steady) TW_TRY(fill_all_times(v, records));
     if (is_ground && v != dated_) keep_those_of_the_wind(records);
+    if (std::ranges::count(request_.read_by_periods, names_[v]) > 0) fill_first_sum(field_.times, records);
     TW_TRY(check_times(v, records, pattern, pairing));
     add_stretches(records, field_.files.members.back()[v]);
     add_periods(records, field_.files.members.size() == 1, v, draft_.periods);
@@ -231,6 +241,12 @@ Result<> Snapshots::check_times(std::size_t v, const std::vector<Record>& record
             ? R"(. Each entry there is a member of an ensemble: give one member's files as a list in the list, [["a.nc", "b.nc"]])"
             : ""));
   };
+  if (field_.times.size() > 1 && records[0].time == field_.times[1] && records[0].period > 0 &&
+      ours == records.begin())
+    return firsts_[v]->refuse(fmt::format(
+        R"(it is a sum or a mean, and has no snapshot at {}, where "{}" begins; add one, or leave out that time. )"
+        R"(Only the physics "atmosphere" can do without it, if [field] periods does not name the variable)",
+        draft_.date_of(field_.times[0]), names_[dated_]));
   if (records.size() == 1 && field_.times.size() > 1)
     return firsts_[v]->refuse(fmt::format(
         R"(it has only the snapshot at {}, though "{}" has more; add the missing files, or if it holds at all )"

@@ -51,7 +51,10 @@ enum class Fill : std::uint8_t {
   missing,
   still,  // for the wind: bricks hold 0
   dry,    // for a scalar: the other corners of the cell are used
+  clear,  // for a cloud's base: the same, and if no corner has one, it is `clear_sky`
 };
+
+constexpr double clear_sky = 1e30;
 
 // What a height is counted from. `either`: its file speaks of both, so whatever depends on it is refused.
 enum class Datum : std::uint8_t { ground, sea, either };
@@ -78,6 +81,8 @@ struct Variable {
   // Of a flux through the ground, where its file or the job says: see dataset/cf/surface_flux.hpp.
   std::optional<bool> counts_upward;
   std::optional<std::vector<double>> periods;  // in seconds, that end at each snapshot; or one for all
+  std::optional<bool> is_mean_by_bounds;       // so those periods do not say over what an amount was summed
+  std::optional<bool> is_all_rain;             // the convective part included
 
   void fields(auto& visit) {
     visit(1, name);
@@ -93,6 +98,8 @@ struct Variable {
     visit(105, datum);
     visit(120, counts_upward);
     visit(121, periods);
+    visit(122, is_mean_by_bounds);
+    visit(123, is_all_rain);
   }
 };
 

@@ -253,8 +253,10 @@ Vec Sampler::blend(std::size_t variable, const Corners& corners) const {
   };
   const Vec values = of(corners);
   if (!has_nan(values)) return values;
-  return field_.variables[variable].fill == Fill::dry ? Vec{mean_of_wet(corners)}
-                                                      : of(without_weightless(corners));
+  const Fill fill = field_.variables[variable].fill;
+  if (fill != Fill::dry && fill != Fill::clear) return of(without_weightless(corners));
+  const double mean = mean_of_wet(corners);
+  return {fill == Fill::clear && std::isnan(mean) ? clear_sky : mean};
 }
 
 // East and north vary smoothly along a meridian, right up to the pole. Across it they change sign.

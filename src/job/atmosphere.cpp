@@ -47,6 +47,11 @@ void check_dispersion(const Section& parameters, const Job& job) {
       if (!why.empty()) parameters.refuse(kind.parameter, why);
     }
   }
+  const std::string *rain = text_of(job.physics, "rain"),
+                    *convective = text_of(job.physics, "convective_rain");
+  if (const std::string why = rain && convective ? why_rain_counts_twice(field, *rain, *convective) : "";
+      !why.empty())
+    parameters.refuse("convective_rain", why);
 }
 
 bool is_dispersing_program(const Physics& physics) {
@@ -65,6 +70,14 @@ bool dispersion_is_given(const Physics& physics, const char* name) {
   return is_dispersing_program(physics)
              ? physics.program.find(fmt::format(R"(\"{}\":)", name)) != std::string::npos
              : physics.parameters.contains(name);
+}
+
+// Whether that parameter of the dispersion names this variable.
+bool dispersion_names(const Physics& physics, const char* parameter, const std::string& variable) {
+  if (is_dispersing_program(physics))
+    return physics.program.find(fmt::format(R"(\"{}\": \"{}\")", parameter, variable)) != std::string::npos;
+  const auto found = physics.parameters.find(parameter);
+  return found != physics.parameters.end() && found->second == Physics::Parameter(variable);
 }
 
 // A gas may record a diameter of 0.
@@ -97,6 +110,15 @@ bool settles(const Physics& physics) {
 bool ignores_diameters(const Submission& submission) {
   const Physics& physics = submission.job.physics;
   return has_dispersion(physics) && !dispersion_is_given(physics, "density") && has_diameters(submission);
+}
+
+// A physics in C++ is still being compiled, so only its parameters show that it has a Dispersion.
+void allow_clear_skies(Job& job) {
+  if (!dispersion_is_given(job.physics, "washout")) return;
+  for (field::Variable& variable : job.field.variables) {
+    if (dispersion_names(job.physics, "rain_top", variable.name)) variable.fill = field::Fill::dry;
+    if (dispersion_names(job.physics, "cloud_base", variable.name)) variable.fill = field::Fill::clear;
+  }
 }
 
 bool disperses(const Physics& physics) {
@@ -146,6 +168,15 @@ void add_variables_of(const Physics& physics, std::vector<std::string>& scalars)
     if (const std::string* name = text_of(physics, parameter);
         name && std::ranges::count(scalars, *name) == 0)
       scalars.push_back(*name);
+}
+
+std::vector<std::string> variables_read_by_periods(const Physics& physics, const Section& field) {
+  std::vector<std::string> names;
+  for (const InputKind& kind : input_kinds())
+    if (const std::string* name = text_of(physics, kind.parameter);
+        name && kind.may_be_summed && !field.section("periods").has(*name))
+      names.push_back(*name);
+  return names;
 }
 
 void check_atmosphere(const Section& physics, const Job& job) {

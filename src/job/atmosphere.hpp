@@ -21,12 +21,18 @@ constexpr std::string_view lack_of_density =
     "diameter needs the particles' density too, or they would not settle; add one such as density = 2500. If "
     "they are not to settle, or by a law of your own, leave the diameter out or give it another name";
 
+// A cloud's base and top are missing under a clear sky. This tells the variables that a tw::Dispersion takes
+// for them.
+void allow_clear_skies(Job& job);
+
 // For any physics but the built-in one, the rest do nothing.
 
 // Whether it has a parameter of turbulence, settling or deposition.
 bool disperses(const Physics& physics);
 // Those that its parameters name.
 void add_variables_of(const Physics& physics, std::vector<std::string>& scalars);
+// Those of them that may be sums or means, and whose periods are left to the files.
+std::vector<std::string> variables_read_by_periods(const Physics& physics, const Section& field);
 void check_atmosphere(const Section& physics, const Job& job);
 // Empty, unless the physics is "atmosphere", and a starting value that it takes up is not finite.
 std::string why_unfit_for_atmosphere(const Job& job, const Seed& seed);

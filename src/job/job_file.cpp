@@ -17,6 +17,7 @@
 #include "job/levels.hpp"
 #include "job/ocean.hpp"
 #include "job/releases.hpp"
+#include "job/resets.hpp"
 #include "job/samples/sample_keys.hpp"
 #include "job/seeds.hpp"
 #include "job/series.hpp"
@@ -148,6 +149,7 @@ void read_files(const Section& field, const Section& time, std::optional<field::
   if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
   if (field.has("scalars")) request.scalars = field.texts("scalars", R"(["temperature"])");
   add_variables_of(job.physics, request.scalars);
+  request.read_by_periods = variables_read_by_periods(job.physics, field);
   request.methods = job.physics.methods;
   if (field.has("radius")) request.radius = field.positive("radius", "6371229");
   if (field.has("calendar")) request.calendar = field.text("calendar", "\"noleap\"");
@@ -335,7 +337,9 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   job.physics = shown_physics_in(physics, folder, on_physics);
   read_any_field(root.section("field"), time, folder, false, job);
   job.timeline = timeline_in(time, job.field);
+  allow_clear_skies(job);
   check_atmosphere(physics, job);
+  check_running_totals(root.section("field"), job);
   // Before the list of dropped seeds is written.
   std::ranges::move(inputs_in(root, file), std::back_inserter(job.inputs));
   read_particles(root, folder, read_job, submission);
@@ -343,6 +347,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   check_declared_units(particles, submission);
   read_grids(root, job);
   read_samples(root, folder, job);
+  check_lone_particles(root, job);
   job.plan = plan_in(tuning, job.field);
   job.has_unnamed_inputs = root.flag("unnamed_inputs");
   return submission;

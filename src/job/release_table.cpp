@@ -9,6 +9,7 @@
 #include "job/flux/map.hpp"
 #include "job/headings.hpp"
 #include "job/table.hpp"
+#include "job/totals.hpp"
 #include "job/written_dates.hpp"
 
 namespace tidewright::job {
@@ -50,6 +51,7 @@ class Rows {
     }
     if (has("from") != has("until") || (has("from") && has("time")))
       table.refuse("give either a column time, or both from and until");
+    if (has("name")) totals_ = Totals(columns_["name"]);
   }
 
   // The only column that may lack a heading is the first, if it numbers the rows as a data frame's does.
@@ -66,6 +68,7 @@ class Rows {
       table.refuse(fmt::format("column {} has no heading; remove it, or call it one of {}", column + 1,
                                fmt::join(roles, ", ")));
     }
+    if (is_summary()) table.refuse(Totals::refusal);
     return true;
   }
 
@@ -93,6 +96,17 @@ class Rows {
   Table table;
 
  private:
+  // Its place may be filled in by hand, and its mass still be the sum.
+  bool is_summary() {
+    const double mass = has("mass") ? number("mass") : 0, before = std::exchange(mass_, mass_ + mass);
+    if (has("name") && mass > 0 && std::abs(mass - before) <= 0.01 * mass &&
+        Totals::names_only_a_summary(cell("name")))
+      return true;
+    const char* vertical = has("z") ? "z" : has("height") ? "height" : nullptr;
+    return totals_.judge({number("x"), number("y"), vertical ? number(vertical) : 0}, &table) !=
+           Totals::Row::seed;
+  }
+
   // Any other column that was ignored might be meant for the time, the height or the mass, or for a sign.
   bool is_remark(const std::string& heading, std::string_view text) const {
     const Heading words(heading);
@@ -119,6 +133,8 @@ class Rows {
   const Job& job_;
   std::map<std::string, std::size_t> columns_;  // by role
   double row_number_ = -1;
+  Totals totals_;
+  double mass_ = 0;  // of the rows so far
 };
 
 }  // namespace

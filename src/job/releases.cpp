@@ -9,6 +9,7 @@
 #include "job/places.hpp"
 #include "job/release_table.hpp"
 #include "job/release_times.hpp"
+#include "job/samples/samples.hpp"
 #include "job/surface_inputs.hpp"
 #include "job/toml_text.hpp"
 
@@ -16,6 +17,7 @@ namespace tidewright::job {
 namespace {
 
 constexpr std::size_t releases_max = 200'000;
+constexpr double lone_share_max = 0.1;  // of the mass. Its pulse then puts the burden out by a twentieth
 
 void read_place(const Section& section, const field::Description& field, Region& region) {
   const std::vector<double> place = section.numbers("place", "[7.0, 51.5]");
@@ -98,6 +100,29 @@ field::Decisions decisions_on_fluxes(const Section& root, const std::filesystem:
     std::ranges::move(flux::summary_of(inventory, job, release, section), std::back_inserter(decisions));
   }
   return decisions;
+}
+
+void check_lone_particles(const Section& root, const Job& job) {
+  // stagger() has given the rows of inventories their phases.
+  const auto is_lone = [](const Release& each) { return each.count == 1 && each.phase != Release().phase; };
+  if (std::ranges::none_of(job.seeding.releases, is_lone)) return;
+  Step finest = job.timeline.record_every;
+  for (const Grid& grid : job.grids)
+    finest = std::min<Step>(finest, grid.samples ? unpack(*grid.samples)->window : grid.every);
+  double whole = 0, lone = 0;
+  for (const Release& release : job.seeding.releases) {
+    whole += std::abs(release.mass);
+    if (is_lone(release) &&
+        std::abs(release.period[1] - release.period[0]) > (finest + 0.5) * std::abs(job.timeline.dt))
+      lone += release.mass;
+  }
+  if (lone > lone_share_max * whole)
+    root.refuse(
+        "release",
+        fmt::format("{:.0f}% of the mass is in releases of one particle, which would all leave at the "
+                    "middle of their period; give each a count of 2 or more, or for a pulse, make the "
+                    "period a single time",
+                    100 * lone / whole));
 }
 
 void read_releases(const Section& root, const Section& particles, const std::filesystem::path& folder,

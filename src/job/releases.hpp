@@ -16,4 +16,8 @@ void read_releases(const Section& root, const Section& particles, const std::fil
 // timeline.
 field::Decisions decisions_on_fluxes(const Section& root, const std::filesystem::path& folder, Job& job);
 
+// Refuses an inventory whose rows of one particle would show as a pulse in the job's records, grids or
+// samples.
+void check_lone_particles(const Section& root, const Job& job);
+
 }  // namespace tidewright::job

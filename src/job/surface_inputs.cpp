@@ -124,6 +124,8 @@ Result<Reading> reading_of(const field::Description& field, std::string_view par
     if (!*variable->counts_upward) reading.factor = -reading.factor;
   }
   if (!variable->periods) return reading.is_amount ? lacks_period(*variable) : Result<Reading>(reading);
+  if (variable->is_mean_by_bounds && reading.is_amount) return lacks_period(*variable);
+  if (variable->is_mean_by_bounds && !kind.may_be_summed) reading.has_periods = false;
   const double first = variable->periods->front();
   if (first == running && !reading.is_amount)
     return bad_input(
@@ -178,6 +180,19 @@ Result<> check_input(const field::Description& field, const Timeline& timeline, 
   return {};
 }
 
+std::string why_rain_counts_twice(const field::Description& field, std::string_view rain,
+                                  std::string_view convective_rain) {
+  if (rain.empty() || convective_rain.empty()) return {};
+  for (const field::Variable& variable : field.variables)
+    if ((variable.name == rain || variable.name == convective_rain) &&
+        (variable.is_all_rain || rain == convective_rain))
+      return fmt::format(
+          R"("{0}" holds the convective rain too, which would count twice; give rain = "{0}" alone, or name the )"
+          "large-scale rain there. If you took the convective part out, call it large-scale in its long_name",
+          variable.name);
+  return {};
+}
+
 void read_flux_keys(const Section& keys, field::Description& field) {
   const Section signs = keys.section("positive"), periods = keys.section("periods");
   for (const std::string& name : signs.keys()) {
@@ -222,6 +237,7 @@ void read_flux_keys(const Section& keys, field::Description& field) {
                      "were changed, correct or remove their bounds");
     // The key gives a period's length, and does not move a mean from its middle.
     variable.periods = std::vector{is_dated_by_middles(variable) && length != running ? -length : length};
+    variable.is_mean_by_bounds.reset();
     if (word == "none") variable.periods.reset();
   }
 }

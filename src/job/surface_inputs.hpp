@@ -57,6 +57,10 @@ Result<Interval> interval_at(const field::Description& field, const Reading& rea
 Result<> check_input(const field::Description& field, const Timeline& timeline, std::string_view parameter,
                      std::string_view name);
 
+// Empty, unless one of these two variables holds the other's rain. The names may be empty.
+std::string why_rain_counts_twice(const field::Description& field, std::string_view rain,
+                                  std::string_view convective_rain);
+
 // [field.positive] and [field.periods], which are refused if they contradict the files.
 void read_flux_keys(const Section& keys, field::Description& field);
 

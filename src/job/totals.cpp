@@ -26,10 +26,16 @@ constexpr std::string_view summary_words =
 
 }  // namespace
 
-std::set<Totals::Label> Totals::labels_of(const Table* table, std::span<const std::string_view> words) {
+bool Totals::names_only_a_summary(std::string_view label) {
+  const Heading words(label);
+  return words.has_only(summary_words) &&
+         std::ranges::any_of(sum_words, [&](std::string_view word) { return words.has_any(word); });
+}
+
+std::set<Totals::Label> Totals::labels_of(const Table* table, std::span<const std::string_view> words) const {
   std::set<Label> labels;
   for (std::size_t column = 0; table && column < table->names().size(); ++column) {
-    if (table->is_used(column)) continue;
+    if (table->is_used(column) && column != names_) continue;
     const Heading cell(table->cell(column));
     for (const std::string_view word : words)
       if (cell.has_any(word))

@@ -1,4 +1,4 @@
-// A spreadsheet's row of totals or means is no seed.
+// A spreadsheet's row of totals or means is no seed, release or sample.
 #pragma once
 
 #include <set>
@@ -15,16 +15,25 @@ class Totals {
   // Without a label, only its place speaks against a row. If the next two have that place too, it is a site.
   enum class Row { seed, summary, summary_unless_repeated };
 
+  // Labels are looked for in the unused columns, and in that of the rows' names.
+  explicit Totals(std::optional<std::size_t> names = {}) : names_(names) {}
+
   // For each row in turn. `table` is at that row, unless the row is packed.
   Row judge(const field::Vec& place, const Table* table);
+
+  static bool names_only_a_summary(std::string_view label);
+  static constexpr std::string_view refusal =
+      "this row holds the totals or the means of those above it; remove it, or if it is a place, put it "
+      "first";
 
  private:
   // A column, a word, and the whole cell if that names nothing but a summary.
   using Label = std::tuple<std::size_t, std::string_view, std::string>;
-  static std::set<Label> labels_of(const Table* table, std::span<const std::string_view> words);
+  std::set<Label> labels_of(const Table* table, std::span<const std::string_view> words) const;
   bool has_a_label_of_its_own(const Table* table) const;
   void note_labels(const Table& table);
 
+  std::optional<std::size_t> names_;
   double rows_ = 0;
   std::array<double, 3> sums_{}, largest_{}, first_{};
   std::array<bool, 3> varies_{};

@@ -80,18 +80,27 @@ UnusedColumns::UnusedColumns(const Section& particles, const Table& table, const
   }
 }
 
+UnusedColumns::UnusedColumns(const Table& table, const SeedColumns& columns, const Job& job)
+    : table_(table), columns_(columns), job_(job), job_names_the_time_(true), is_of_seeds_(false) {
+  for (std::size_t column = 0; column < table.names().size(); ++column)
+    if (!table.is_used(column))
+      watched_.push_back(
+          {.column = column, .heading = Heading(table.names()[column]), .left = values_judged});
+}
+
 void UnusedColumns::check_row() {
   for (Watched& watched : watched_) {
     const std::size_t column = watched.column;
     const std::string_view text = table_.cell(column);
     if (watched.left == 0 || text.empty() || text == watched.last) continue;
-    if (!columns_.time && !job_.seeding.release && column + 2 < table_.names().size() &&
+    if (!columns_.time && !job_gives_the_times() && column + 2 < table_.names().size() &&
         !table_.is_used(column + 1) && !table_.is_used(column + 2) &&
         make_a_date({text, table_.cell(column + 1), table_.cell(column + 2)}, job_))
       table_.refuse(fmt::format(
-          "the columns `{}` make a date; join them in a column `time`, or for all to leave at the start, add "
-          "under [particles]{}",
-          fmt::join(std::span(table_.names()).subspan(column, 3), "`, `"), line_releasing_all(job_)));
+          "the columns `{}` make a date; join them in a column `time`, or {}",
+          fmt::join(std::span(table_.names()).subspan(column, 3), "`, `"),
+          is_of_seeds_ ? "for all to leave at the start, add under [particles]" + line_releasing_all(job_)
+                       : "remove them"));
     check(watched, text);
   }
 }
@@ -110,7 +119,12 @@ void UnusedColumns::check(Watched& watched, std::string_view text) {
   watched.last = text;
   if (job_.field.radius > 0) note_hemisphere(watched, text);
   if (columns_.time) return check_beside_times(watched, text);
-  if (job_.seeding.release) return;
+  if (job_gives_the_times()) return;
+  // A list of stations may tell their history.
+  if (!is_of_seeds_ &&
+      watched.heading.has_any(
+          "established installed built founded opened closed since created updated modified"))
+    return;
   check_without_times(watched, text);
   if (watched.unit_seconds > 0) note_offset(watched, text);
 }
@@ -132,8 +146,10 @@ void UnusedColumns::note_offset(Watched& watched, std::string_view text) const {
 void UnusedColumns::check_without_times(const Watched& watched, std::string_view text) const {
   const std::string& name = table_.names()[watched.column];
   if (looks_like_a_time(text, job_))
-    table_.refuse(fmt::format("the column `{}` holds the time '{}', but {}", name, text,
-                              ways_to_give_times(name, job_)));
+    table_.refuse(fmt::format(
+        "the column `{}` holds the time '{}', but {}", name, text,
+        is_of_seeds_ ? ways_to_give_times(name, job_)
+                     : "it is not read; call it `time`, or for a series over the whole run, remove it"));
   if (!watched.heading.names_a_time() || watched.heading.names_a_time_zone() || !has_digit(text)) return;
   // `release` may hold names such as R1.
   if (std::isalpha(static_cast<unsigned char>(text[0])) != 0 &&
@@ -225,17 +241,16 @@ void UnusedColumns::finish(const std::function<bool(double)>& are_multiples_of) 
                       name, ways_to_give_times(name, job_), way_to_keep(watched)));
     const double divided = watched.heading.seconds_divided();
     if (!watched.clock.text.empty() && are_multiples_of(divided > 0 ? divided : day_seconds))
-      table_.refuse(
-          watched.clock.line,
-          fmt::format(
-              "the column `{}` holds '{:.40}', a part of the time of day that the seeds' times "
-              "lack; join them, as in 2020-01-31 06:30, or remove it{}{}",
-              name, watched.clock.text,
-              is_a_clock(watched.clock.text) || watched.heading.plainly_names_a_clock()
-                  ? ""
-                  : ". If it is no time of day, add under [particles]" +
-                        line_naming(SeedColumns::time_role, table_.names()[columns_.time.value_or(0)]),
-              way_to_keep(watched)));
+      table_.refuse(watched.clock.line,
+                    fmt::format("the column `{}` holds '{:.40}', a part of the time of day that the {} times "
+                                "lack; join them, as in 2020-01-31 06:30, or remove it{}{}",
+                                name, watched.clock.text, is_of_seeds_ ? "seeds'" : "samples'",
+                                is_a_clock(watched.clock.text) || watched.heading.plainly_names_a_clock()
+                                    ? ""
+                                    : ". If it is no time of day, add under [particles]" +
+                                          line_naming(SeedColumns::time_role,
+                                                      table_.names()[columns_.time.value_or(0)]),
+                                way_to_keep(watched)));
     for (int a = 0; a < 2; ++a) {
       if (const Sighting& seen = watched.west_or_south[a];
           !seen.text.empty() && !is_signed_[a] && gives_hemispheres(watched, a))

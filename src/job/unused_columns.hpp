@@ -1,4 +1,4 @@
-// A seed file's other columns are ignored, but not one that would change when or where a seed starts.
+// A table's other columns are ignored, but not one that would change when or where a seed or a sample is.
 #pragma once
 
 #include <functional>
@@ -12,6 +12,8 @@ namespace tidewright::job {
 class UnusedColumns {
  public:
   UnusedColumns(const Section& particles, const Table& table, const SeedColumns& columns, const Job& job);
+  // For a table of samples, whose headings have been judged.
+  UnusedColumns(const Table& table, const SeedColumns& columns, const Job& job);
 
   void check_row();
   void check_packed_row(std::span<const double> row);
@@ -48,6 +50,7 @@ class UnusedColumns {
   void check_beside_times(Watched& watched, std::string_view text) const;
   void note_hemisphere(Watched& watched, std::string_view text) const;
   bool gives_hemispheres(const Watched& watched, int axis) const;
+  bool job_gives_the_times() const { return is_of_seeds_ && job_.seeding.release; }
   // For the end of a refusal. Empty, unless a physics is offered the column.
   std::string way_to_keep(const Watched& watched) const;
 
@@ -55,6 +58,7 @@ class UnusedColumns {
   const SeedColumns& columns_;
   const Job& job_;
   const bool job_names_the_time_;
+  const bool is_of_seeds_ = true;
   std::vector<Watched> watched_;
   std::array<bool, 2> is_signed_{};  // some longitude, or some latitude, tells its own hemisphere
 };

@@ -203,7 +203,7 @@ def test_rain_keeps_its_hour_beside_mean_winds(tmp_path, method, units, periods,
 def test_periods_that_cannot_be_right(tmp_path):
     ds = air([0, 1, 2, 3], tp=([0, 5, 1, 0], "mm"))
     assert "overlap" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "3h"}), expect=2).stderr
-    assert "was reset" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=1).stderr
+    assert "was reset" in tidewright("reference", rained(tmp_path, ds, periods={"tp": "running"}), expect=2).stderr
     assert "no scalar" in tidewright("reference", rained(tmp_path, ds, periods={"pt": "1h"}), expect=2).stderr
 
 
@@ -215,7 +215,7 @@ def test_a_running_total_may_fall_only_by_its_rounding(tmp_path, units, millimet
         return rained(tmp_path, ds, sense * 6 * 3600, periods={"tp": "running"})
 
     assert np.abs(millimetres(job(0, 3, 2.875))) == pytest.approx([1, 1, 1, 0, 0, 0][::sense], abs=1e-5)
-    assert "was reset" in tidewright("reference", job(0, 3, 2.5), expect=1).stderr
+    assert "was reset" in tidewright("reference", job(0, 3, 2.5), expect=2).stderr
 
 
 def test_on_trust_a_reset_total_that_still_rises(tmp_path):

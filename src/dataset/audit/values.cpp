@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "dataset/array.hpp"
+#include "dataset/cf/prose.hpp"
 #include "dataset/cf/request.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/cf/variable.hpp"
@@ -55,10 +56,13 @@ bool is_the_earth(const field::Description& field) {
 // The names of dimensions are no help, since a NetCDF-4 file that is opened for its values has none.
 bool is_of_the_sea(const Array& array, const field::Description& field) {
   for (const char* attribute : {"standard_name", "long_name"}) {
-    const std::string said = array.text(attribute);
-    if (has_any_of(said, {"wind", "air"})) return false;
-    if (has_any_of(said, {"water", "sea_ice", "sea ice", "ocean", "current", "momentum component"}))
-      return true;
+    // Words for both, as in "wind-driven current" and "wind over the ocean", leave it to the other evidence.
+    const std::string said = words_of(array.text(attribute));
+    const bool names_the_air =
+        has_any_of(said, {"wind", " air"}) && !has_any_of(said, {" wind driven ", " wind induced "});
+    const bool names_the_sea =
+        has_any_of(said, {"water", " sea ice ", "ocean", "current", "momentum component"});
+    if (names_the_air != names_the_sea) return names_the_sea;
   }
   if (has_any_of(array.name, {"wind"})) return false;
   const std::vector<double>& levels = field.axes[2].points;

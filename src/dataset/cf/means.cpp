@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "dataset/cf/producers.hpp"
+#include "dataset/cf/prose.hpp"
 #include "dataset/cf/units.hpp"
 
 namespace tidewright::dataset::cf {
@@ -39,6 +40,19 @@ bool is_mean(const Variable& variable, const Array& dates) {
                               boost::contains(names, " " + dates.name + ":") ||
                               boost::contains(names, ":" + dates.name + ":");
                      });
+}
+
+// The attribute that calls it a mean over time, as "daily mean" does and "zonal mean" does not. Empty if none
+// does, or if its cell_methods speak of time themselves.
+std::string attribute_calling_it_a_mean(const Array& array, const Array& dates) {
+  static const std::regex phrase(
+      R"( (time|temporal|temporally|\d*-?(hour|hourly|day|daily)|\d+-?[hd]|pentad|weekly|month|monthly|seasonal|annual|yearly) )"
+      R"((mean|means|average|averages|averaged|avg) | (mean|average|averaged) (over|in) (the |each |a |one )?(time|hour|day|month|year) )");
+  if (has_any_of(boost::erase_all_copy(array.text("cell_methods"), " "), {"time:", dates.name + ":"}))
+    return {};
+  for (const char* attribute : descriptions)
+    if (std::regex_search(words_of(array.text(attribute).substr(0, 1024)), phrase)) return attribute;
+  return {};
 }
 
 // xarray may give bounds other units than their times, or leave them in the calendar `own`. Nothing if they
@@ -158,6 +172,22 @@ Result<> date_gribs_means(const Variable& variable, Times& times) {
   return {};
 }
 
+// Prose settles nothing, but with bounds that end at the labels it leaves their meaning in doubt.
+Result<> check_not_a_mean_by_its_ends(const Variable& variable, const Array& dates, const Array& bounds,
+                                      const Times& times, const std::string& attribute) {
+  const Result<std::vector<Times::Bounds>> periods = read_periods(variable, dates, bounds, times);
+  TW_TRY(periods);
+  for (std::size_t t = 0; t < periods->size(); ++t) {
+    if (place_of(times.seconds[t], (*periods)[t], times) != Place::end) continue;
+    return variable.refuse(fmt::format(
+        R"(its {} calls it a mean, and "{}" labels it by an end of its bounds, but it has no cell_methods for time; )"
+        R"(if it is a mean over those bounds, set [field] time_coordinate = "{}", and if it holds at its labels, )"
+        R"(set [field] time_coordinate = "{}")",
+        attribute, dates.name, bounds.name, dates.name));
+  }
+  return {};
+}
+
 }  // namespace
 
 const Array* bounds_of(const Variable& variable, const Array& coordinate) {
@@ -218,6 +248,8 @@ Result<Times> read_labels_and_bounds(const Variable& variable, bool may_be_empty
   return times;
 }
 
+bool were_times_shifted(const Variable& variable) { return shift_of(variable.container()).has_value(); }
+
 Result<> check_not_gribs_mean(const Variable& variable, const Times& times, const std::string& line) {
   if (times.are_named || !times.means.empty() || !is_wind(variable) || !was_a_mean_in_grib(variable.array()))
     return {};
@@ -235,7 +267,11 @@ Result<> date_means(const Variable& variable, const Array& dates, Times& times) 
   const bool is_by_bounds = bounds && request.time_coordinate == std::vector{bounds->name};
   const bool is_by_labels = times.are_named;
   times.are_named |= is_by_bounds;
-  if (!is_mean(variable, dates) && !(is_by_bounds && is_wind(variable))) return {};
+  if (!is_mean(variable, dates) && !(is_by_bounds && is_wind(variable))) {
+    const std::string attribute = bounds ? attribute_calling_it_a_mean(variable.array(), dates) : "";
+    if (attribute.empty()) return {};
+    if (!times.are_named) return check_not_a_mean_by_its_ends(variable, dates, *bounds, times, attribute);
+  }
   if (bounds) {
     Result<std::vector<Times::Bounds>> periods = read_periods(variable, dates, *bounds, times);
     TW_TRY(periods);

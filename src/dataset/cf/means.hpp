@@ -21,6 +21,9 @@ Result<Times> read_labels_and_bounds(const Variable& variable, bool may_be_empty
 // that are an end of their period to its middle. It refuses labels that are neither that nor the middle.
 Result<> date_means(const Variable& variable, const Array& dates, Times& times);
 
+// By `cdo shifttime`, after which a label may be right and its bounds wrong.
+bool were_times_shifted(const Variable& variable);
+
 // Refuses a wind that was converted from a mean in GRIB, and has no bounds. `line` is the key that names its
 // labels.
 Result<> check_not_gribs_mean(const Variable& variable, const Times& times, const std::string& line);

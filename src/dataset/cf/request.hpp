@@ -50,8 +50,9 @@ struct Request {
   double runtime = 0;  // in seconds, if there is no `end`; negative when tracing backward
   // By an entry of `patterns`: more patterns, whose files belong with its own.
   std::map<std::size_t, std::vector<std::string>> more_patterns;
-  std::optional<Dimension> model_levels;  // no key, but what describe() finds: see second_store.hpp
-  bool stays_within_run = false;          // no key either: the physics reads the field at no other time
+  std::optional<Dimension> model_levels;     // no key, but what describe() finds: see second_store.hpp
+  bool stays_within_run = false;             // no key either: the physics reads the field at no other time
+  std::vector<std::string> read_by_periods;  // nor this: scalars that it reads only by their files' periods
   // If the wind was chosen by a few files: their variables, and which have levels. No file may have more.
   std::optional<std::map<std::string, bool>> sampled_variables;
 

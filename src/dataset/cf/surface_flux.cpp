@@ -56,6 +56,40 @@ std::optional<bool> sign_of_heat(const Variable& variable) {
   return is_upward;
 }
 
+// WRF's RAINNC is a "total grid scale precipitation", so a word for a part overrules one for the whole.
+bool is_all_rain(const Array& array) {
+  const std::string standard_name = array.text("standard_name");
+  const std::string words = words_of(array.name + " " + standard_name + " " + array.text("long_name") + " " +
+                                     array.text("description"));
+  if (has_any_of(words, {"convective", "cumulus", "shower", "scale", "stratiform", "resolved"})) return false;
+  return has_any_of(words, {" total precip", " total rain"}) ||
+         is_any_of(standard_name, {"precipitation_flux", "precipitation_amount", "lwe_precipitation_rate",
+                                   "lwe_thickness_of_precipitation_amount", "rainfall_flux", "rainfall_rate",
+                                   "rainfall_amount", "thickness_of_rainfall_amount"}) ||
+         is_any_of(
+             array.name.substr(0, array.name.find('@')),
+             {"tp", "mtpr", "tprate", "avg_tprate", "pr", "prate", "apcp", "prect", "prectot", "tot_prec"});
+}
+
+// A mean is dated by its middle, unless time_coordinate has kept a label that is an end of its bounds.
+std::vector<double> periods_of_means(const Variable& variable, const Times& times) {
+  const auto are_labelled_by = [&](double Times::Bounds::*end) {
+    return times.are_named && !were_times_shifted(variable) &&
+           std::ranges::equal(times.means, times.seconds, [&](const Times::Bounds& period, double label) {
+             return std::abs(period.*end - label) <= 1 + times.rounding_s;
+           });
+  };
+  std::vector<double> periods(times.seconds.size(), -INFINITY);
+  if (are_labelled_by(&Times::Bounds::end)) {
+    for (std::size_t t = 0; t < periods.size(); ++t)
+      periods[t] = std::round(times.means[t].end - times.means[t].begin);
+  } else if (are_labelled_by(&Times::Bounds::begin)) {
+    variable.decide({"periods of " + variable.array().name, "end after their times", "its bounds"});
+    std::ranges::fill(periods, NAN);
+  }
+  return periods;
+}
+
 std::vector<double> periods_of(const Variable& variable, const Times& times) {
   const Array& array = variable.array();
   std::vector<double> unknown(times.seconds.size(), NAN);
@@ -64,8 +98,7 @@ std::vector<double> periods_of(const Variable& variable, const Times& times) {
         array.numbers(array.has("GRIB_sum_lengths") ? "GRIB_sum_lengths" : "GRIB_mean_lengths");
     return lengths.empty() || lengths.size() == unknown.size() ? lengths : unknown;
   }
-  // The bounds of a mean of amounts do not say over what period each was summed.
-  if (!times.means.empty()) return std::vector<double>(unknown.size(), -INFINITY);
+  if (!times.means.empty()) return periods_of_means(variable, times);
   if (boost::istarts_with(array.text("GRIB_stepType"), "avg") || array.has("Grib_Statistical_Interval_Type"))
     return unknown;
   const Array* dates = time_coordinate(variable);
@@ -94,7 +127,8 @@ SurfaceFlux read_surface_flux(const Variable& variable, const Times& times) {
   if (std::ranges::count(variable.request().scalars, array.name) == 0) return {};
   const std::string units = variable.units_of(array);
   const bool may_be_heat = has_any_of(units, {"w", "j"}) && has_any_of(units, {"m"});
-  return {may_be_heat ? sign_of_heat(variable) : std::nullopt, periods_of(variable, times)};
+  return {may_be_heat ? sign_of_heat(variable) : std::nullopt, periods_of(variable, times),
+          !times.means.empty() && variable.request().format != field::Format::grib, is_all_rain(array)};
 }
 
 }  // namespace tidewright::dataset::cf

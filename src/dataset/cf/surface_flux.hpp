@@ -11,6 +11,7 @@ struct SurfaceFlux {
   // For each time, the seconds that end then, over which it was summed or averaged. NaN if that is unknown,
   // 0 for an instant, and negative for a mean dated by its middle. Empty if nothing speaks of a period.
   std::vector<double> periods;
+  bool is_mean_by_bounds = false, is_all_rain = false;  // as in field::Variable
 };
 
 SurfaceFlux read_surface_flux(const Variable& variable, const Times& times);

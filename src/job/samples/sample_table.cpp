@@ -12,6 +12,8 @@
 #include "job/places.hpp"
 #include "job/table.hpp"
 #include "job/toml_text.hpp"
+#include "job/totals.hpp"
+#include "job/unused_columns.hpp"
 #include "job/written_dates.hpp"
 
 namespace tidewright::job {
@@ -57,10 +59,15 @@ class Reader {
     check_kernel_columns();
     for (std::size_t column = 0; column < table_.names().size(); ++column)
       if (!table_.is_used(column)) check_unused(table_.names()[column]);
+    if (lacks_a_kernel()) samples_.kernels.assign(samples_.levels.size(), 1);
   }
 
   void read() {
+    const SeedColumns columns{.place = {column_of("lon"), column_of("lat")}, .time = column_of("time")};
+    UnusedColumns unused(table_, columns, job_);
+    Totals totals(column_of("name"));
     while (table_.next_row()) {
+      unused.check_row();
       Row row{number("lon", -360, 720), number("lat", -90, 90)};
       if (has("height") && !cell("height").empty()) row.height = number("height", 0, start_height_max);
       if (has("name")) row.site = site_of(std::string(cell("name")), row.is_column());
@@ -69,6 +76,10 @@ class Reader {
         if (!drops_) table_.refuse(why + R"(; move or remove that row, or set outside = "drop")");
         row.is_dropped = true;
       }
+      const field::Vec place = {row.lon, row.lat, row.is_column() ? 0 : row.height};
+      unused.note_place(place);
+      if (totals.judge(place, &table_) != Totals::Row::seed && !row.is_dropped)
+        table_.refuse(Totals::refusal);
       const Timeline& timeline = job_.timeline;
       const std::size_t times = has("time") ? 1 : timeline.steps / samples_.window;
       if (samples_.rows.size() + times > samples_max ||
@@ -84,18 +95,34 @@ class Reader {
           samples_.kernels.push_back(row.is_column() ? number(column, -kernel_max, kernel_max) : 1);
       }
     }
+    unused.finish([&](double seconds) {
+      return std::ranges::all_of(samples_.rows,
+                                 [&](const Row& row) { return std::fmod(row.time, seconds) == 0; });
+    });
   }
 
  private:
+  bool lacks_a_kernel() const { return kernel_columns_.empty() && samples_.kernels.empty(); }
+
+  // Whether there is a numbered column for each level, such as avk1 and avk2, which may be a kernel.
+  bool has_a_column_for_each_level() const {
+    std::map<std::string, std::size_t> by_stem;
+    return std::ranges::any_of(table_.names(), [&](const std::string& name) {
+      const std::size_t digits = name.find_first_of("0123456789");
+      return digits != name.npos && ++by_stem[name.substr(0, digits)] == samples_.levels.size();
+    });
+  }
+
   void check_kernel_columns() const {
     const std::size_t count = kernel_columns_.size(), levels = samples_.levels.size();
     if (count > 0 && !samples_.kernels.empty())
       table_.refuse("it has columns of a kernel, and the job gives one too; remove one or the other");
-    if (count == (samples_.kernels.empty() ? levels : 0)) return;
+    if (count == (samples_.kernels.empty() ? levels : 0) || (count == 0 && !has_a_column_for_each_level()))
+      return;
     table_.refuse(
         fmt::format("it has {} columns such as kernel_0 and kernel_1, and the job's sigma or pressure has {} "
                     "levels; give one "
-                    "level for each, in the order of their numbers",
+                    "level for each, in the order of their numbers, or else the key kernel, such as [1, 1]",
                     count, levels));
   }
 
@@ -106,7 +133,7 @@ class Reader {
         heading.names_a_time() || heading.names_a_time_zone()
             ? "time; join the date, the hour and any zone in one column `time`, and remove it"
         : heading.names_a_hemisphere() ? "place; give lon and lat their signs, and remove it"
-        : heading.has_any("kernel ak") && samples_.levels.empty()
+        : heading.has_any("kernel kernels ak avk") && lacks_a_kernel()
             ? "kernel; call its levels' columns kernel_0, kernel_1 and so on, or remove it"
         : !has("height") && samples_.levels.empty()
             ? "height, without which a row is a whole column; give stations a column `height`, in metres "
@@ -153,6 +180,9 @@ class Reader {
         written.empty() ? bad_input("the time is empty; give each row one") : time_in(written, job_);
     if (!time) table_.refuse(time.error().message);
     return *time;
+  }
+  std::optional<std::size_t> column_of(const std::string& role) const {
+    return has(role) ? std::optional(columns_.at(role)) : std::nullopt;
   }
   bool has(const std::string& role) const { return columns_.contains(role); }
   std::string_view cell(const char* role) const { return table_.cell(columns_.at(role)); }

@@ -66,6 +66,10 @@ void FieldView::disperse(const Dispersion& settings, detail::Parcels& parcels) c
         "cannot tell snow from rain; name field.temperature, and where z is a height field.level_pressures, "
         "or "
         "remove snow_washout and snow_rainout");
+  if (const std::string why =
+          job::why_rain_counts_twice(field_, settings.rain.variable, settings.convective_rain.variable);
+      !why.empty())
+    complaint_.misuse("cannot use its convective_rain: " + why);
   Weather weather(*this, field_, complaint_, readings_, parcels);
   TW_IN_VECTORS(sampler_.set(), take_step(settings, parcels, weather));
 }

@@ -158,7 +158,8 @@ void Weather::input(const detail::Input& input, LaneMask lanes, Lanes<double>& v
                       : scalar(input.variable, lanes, middles_, values);
   const job::InputKind& kind = *reading.kind;
   each_lane(lanes, [&](int i) {
-    const double value = reading.factor * values[i];
+    const bool is_clear = reading.variable->fill == field::Fill::clear && values[i] > field::clear_sky / 1e10;
+    const double value = is_clear ? kind.most : reading.factor * values[i];
     if (value < kind.least - kind.noise || value > kind.most)
       complaint_.misuse(
           fmt::format("cannot use \"{}\" as its {}: {}; look at its units, its fill value and its period",

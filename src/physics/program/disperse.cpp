@@ -99,7 +99,12 @@ Result<> check_dispersions(const Program& program, const job::Job& job) {
             "turbulence, "
             "or the step tw.atmosphere.boundary_layer, or give it another name if you have a scheme of your "
             "own");
-      for (const detail::Input* input : settings.dispersion().inputs()) {
+      const Dispersion& dispersion = settings.dispersion();
+      if (const std::string why = job::why_rain_counts_twice(job.field, dispersion.rain.variable,
+                                                             dispersion.convective_rain.variable);
+          !why.empty())
+        return bad_input("convective_rain: " + why);
+      for (const detail::Input* input : dispersion.inputs()) {
         if (input->variable.empty()) continue;
         if (const Result<> fit = job::check_input(job.field, job.timeline, input->parameter, input->variable);
             !fit)
