@@ -51,7 +51,7 @@ Result<> plan_on(Job& job, const ClusterShape& cluster) {
     part.threads = std::uint64_t{cluster.threads} * nodes / cluster.nodes;
     part.all_particle_memory_bytes =
         std::max(cluster.all_particle_memory_bytes, cluster.nodes * cluster.particle_memory_bytes);
-    if (complete_plan(job, part) && has_memory_to_spare(job, part)) {
+    if (complete_plan(job, part) && (given > 0 || has_memory_to_spare(job, part))) {
       job.plan.nodes = nodes;
       return {};
     }
