@@ -11,4 +11,8 @@
 
 **Fix.** Such a list now has an entry for unknown disks. Jobs are restored and served as before, but an unknown id exits 1, until `forget --absent`. A move's count of nodes is still believed. To refuse all jobs instead would keep 0.13.0's folders from opening by themselves.
 
-**What stays.** Those folders still serve a job whose deletion only absent ones noted, until one returns, and `status` lists only the jobs that they know. Disks that were all away while others joined have the very bytes of a sound cluster that lost its etcd. To tell them apart, a newcomer would have to wait for every listed disk, or a new etcd for a person. Each stops a cluster after an ordinary fault, so neither was built.
+**What stays.** Those folders still serve a job whose deletion only absent ones noted, until one returns, and `status` lists only the jobs that they know.
+
+**Why no fix is possible.** Take two nodes, and copy their folders. In one history nothing more happens, and etcd is lost. In the other, two more nodes join and finish a job, etcd is lost, the newcomers are away, and the first two start on the copies.
+The running nodes have the same bytes and hear the same messages in both. In the first they must deny an unknown id by themselves, and in the second they must not. No rule for joining helps, since the copies were taken before it applied.
+Only a person can tell, so every new etcd, and every `move`, would have to wait for one.

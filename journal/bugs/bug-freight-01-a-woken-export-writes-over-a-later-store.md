@@ -16,4 +16,8 @@ It shows on a mock and on SeaweedFS, which both heed conditions. 0.16.0 does not
 
 **What remains.** If a user removes a paused export's draft, or copies a store in by hand, nothing aborts its uploads, and only the conditions stop the batch of up to 256 objects that was under way. They are true again if the store that `--overwrite` was replacing is put back with the same bytes. Cloud Storage takes no conditions on multipart uploads, and some servers ignore them. The woken export exits 1 in each case.
 
+**Why no fix is possible on S3.** A request that replaces an object may be delayed after its client's last check. The server alone then decides, and its only conditions are on the ETag, a hash of the bytes. If the same bytes were put back, it cannot tell that from their never having left.
+To swap each object for a unique note first only makes that note the late request. Only an abort stops it, and a user who copies by hand sends none.
+Cloud Storage's generations do differ, so there plain conditional writes would mend it, at the price of passing every chunk through the client again. That was not built, since the service could not be tried.
+
 **Cost.** One more listing, three requests for each 256 chunks, and one for each chunk that is replaced. Not timed.

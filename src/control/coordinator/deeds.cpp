@@ -1,5 +1,7 @@
 #include "control/coordinator/deeds.hpp"
 
+#include <cstring>
+
 #include "base/stored.hpp"
 #include "store/holders.hpp"
 
@@ -42,6 +44,13 @@ Stamp stamp_of(const JobRecord& record) {
 
 bool is_void(const store::Filed& note, std::uint64_t affirmed) {
   return note.stamp.rank == Rank::deleted && note.stamp.affirmed < affirmed;
+}
+
+// A back-up that 0.13.0 or before opened notes its deletions in the very bytes that its original does. Only
+// jobs of those versions can be in one. Once no disk of this cluster notes their deletion, any such note is
+// foreign.
+bool may_meet_foreign_notes(const JobRecord& record) {
+  return record.affirmed == 0 && strverscmp(record.outline.engine.c_str(), "0.14.0") < 0;
 }
 
 bool has(const store::Filed& filed, Stamp stamp) {
@@ -378,6 +387,10 @@ void Deeds::spread(const Supervisor& job) {
                          job.catalog().holder_changes() + seeds_.holder_changes(job.id()) + sites_.changes()};
   const Kept& kept = jobs_[job.id()];
   if (jobs_sent_ >= jobs_per_pulse_max || bytes_sent_ >= bytes_per_pulse_max) return;
+  if (disks_.has_heard_all() && may_meet_foreign_notes(*record) && !is_returning(job.id())) {
+    ++jobs_sent_;
+    book_.outrank_plain_notes(job.id());
+  }
   if (kept.settled == state || (stamp.rank == Rank::open && job.is_covered())) return;
   if (send(job, *record, stamp)) jobs_[job.id()].settled = state;
 }

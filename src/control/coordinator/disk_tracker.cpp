@@ -193,6 +193,10 @@ void DiskTracker::review(const Signs& signs) {
   else
     knowledge_ = (has_list() && !is_complete) || is_fetching_ || found.has_jobs ? Knowledge::awaiting
                                                                                 : Knowledge::unbegun;
+  has_heard_all_ = knowledge_ == Knowledge::settled && has_list() && !signs.is_gathering &&
+                   found.with_unread_notes == 0 &&
+                   std::ranges::all_of(record_.list.disks,
+                                       [&](const auto& disk) { return found.heard.contains(disk.first); });
   if (before < Knowledge::restoring && knows_jobs())
     platform_.log.info("all {} listed disks have reported", record_.list.disks.size());
   if (knows_jobs() && is_written()) spread();

@@ -50,6 +50,9 @@ class DiskTracker {
   bool may_lack_disks() const {
     return record_.list.disks.contains(unknown_disks) && !record_.forgotten.contains(unknown_disks);
   }
+  // Whether every disk of the cluster is here and has told all its notes, and the registry lacks none of
+  // them.
+  bool has_heard_all() const { return has_heard_all_; }
   // Empty unless damage leaves too few living disks with a sound list and sound notes.
   std::string damage() const;
   std::uint64_t serial() const { return record_.list.version.serial; }
@@ -103,10 +106,11 @@ class DiskTracker {
 
   Knowledge knowledge_ = Knowledge::unbegun;
   bool is_reviewed_ = false, is_fetching_ = false, is_informed_ = false, saw_lapse_ = false;
-  bool is_due_ = false;                        // a change that waits for its turn
-  bool needs_sponsor_ = true;                  // newcomers count only once a listed disk has synced the list
-  bool may_make_first_ = false;                // list, of the disks that are here
-  bool is_reviving_ = false;                   // as in the last Signs
+  bool is_due_ = false;          // a change that waits for its turn
+  bool needs_sponsor_ = true;    // newcomers count only once a listed disk has synced the list
+  bool may_make_first_ = false;  // list, of the disks that are here
+  bool is_reviving_ = false;     // as in the last Signs
+  bool has_heard_all_ = false;
   bool is_damage_given_up_ = false;            // by `forget --absent`, until the registry is settled
   std::set<store::DiskList::Version> merged_;  // of other foundings
   std::uint64_t least_serial_ = 0;             // that outranks those

@@ -432,6 +432,12 @@ void JobBook::affirm(JobId id, const JobStatus& backed_up, JobId restore_id, Don
   write(record, {}, std::move(done));
 }
 
+void JobBook::outrank_plain_notes(JobId id) {
+  JobRecord record = *find(id);
+  record.affirmed = 1;
+  write(record, {}, [](Result<>) {});
+}
+
 void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done) {
   const JobId id = kept.record.status.id;
   KeptRecord whole = kept;

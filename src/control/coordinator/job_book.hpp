@@ -50,6 +50,8 @@ class JobBook {
   // A restore has found this job to be a copy of `backed_up`. Records that one's ids, and raises
   // store::Stamp::affirmed, once for each `restore_id`.
   void affirm(JobId id, const JobStatus& backed_up, JobId restore_id, Done done);
+  // Gives a job that no restore has confirmed the lowest such number, which voids all notes that have none.
+  void outrank_plain_notes(JobId id);
   // Writes what nodes have kept. The definition may be null if the registry has the job.
   void restore(const KeptRecord& kept, SharedBytes definition, Done done);
 

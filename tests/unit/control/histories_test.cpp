@@ -1,4 +1,5 @@
 // Ids, node numbers, disk lists and notes keep their meaning through restores, damage and lost registries.
+#include "base/stored.hpp"
 #include "store/paper_files.hpp"
 #include "unit/control/losses.hpp"
 
@@ -206,6 +207,43 @@ TEST(Histories, OldNotesThatAreAloneWithAnOldEtcdEraseNoRestoredJob) {
     for (const Cluster::Node& node : cluster.nodes) EXPECT_TRUE(node.store->buried().empty());
     ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
     start_with_registry(cluster, {}, {0, 1, 2, 3, 4});
+    EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  }
+}
+
+// Such a back-up's note has the bytes of one of this cluster's own.
+TEST(Histories, ANoteOfABackUpThatAnOldVersionOpenedEndsNoJobButATrueOneDoes) {
+  for (const bool is_true : {false, true}) {
+    Cluster cluster(4);
+    const job::Digest digest = finish(cluster, 1);
+    cluster.world.run_for(10s);
+    Backup old = cluster.world.registry.backup();
+    JobRecord record = stored::decode<JobRecord>(old.entries.at(keys::record(1)).value).value();
+    record.outline.engine = "0.13.0";
+    old.entries.at(keys::record(1)).value = stored::encode(record);
+    std::vector<sim::Drive::Files> files;
+    for (const Cluster::Node& node : cluster.nodes) files.push_back(node.machine->drive.files());
+    ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+    cluster.world.run_for(2s);
+    const auto note = cluster.nodes[3].machine->drive.files().at(store::burials_name);
+    cut_power(cluster);
+    for (std::size_t node = 0; node < 4; ++node) cluster.nodes[node].machine->drive.replace_with(files[node]);
+
+    start_with_registry(cluster, old, {0, 1, 2});
+    if (!is_true) cluster.start(3);
+    cluster.world.run_for(20s);
+    cut_power(cluster);
+    files[3] = cluster.nodes[3].machine->drive.files();
+    files[3][store::burials_name] = note;
+    cluster.nodes[3].machine->drive.replace_with(files[3]);
+    start_the_stopped(cluster);
+    cluster.world.run_for(20s);
+    if (!is_true) {
+      expect_done(cluster, 1, digest);
+      ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{1, true})));
+      start_with_registry(cluster, old, {0, 1, 2, 3});
+      cluster.world.run_for(10s);
+    }
     EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
   }
 }
