@@ -60,5 +60,5 @@ With no layer, pieces of a minute give the same within 3%.
 
 These converge as the step shrinks, and are of first order in it.
 
-- The wind, the simple layer's top and CAPE are sampled within a step, and are not cut at snapshots.
+- The wind, the simple layer's top and CAPE are sampled within a step, and are not cut at snapshots. Only `"atmosphere"` refuses a step that would pass over one of CAPE.
 - Settling follows the simple layer's mixing, so a backward run's lowest metres are sampled just after particles have risen out of them.

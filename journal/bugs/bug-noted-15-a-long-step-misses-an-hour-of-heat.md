@@ -10,5 +10,6 @@
 **Cause.** Heat flux and stress are read only in a step's middle. The same fault was fixed for rain alone.
 
 **Fix.** The whole dispersion is taken in pieces, cut at every input's snapshots and in the order of the run's time. The rain's own loop is deleted.
+CAPE had the same fault. Convection cannot see the snapshots, so `"atmosphere"` refuses `cape` with a step that is longer than their interval.
 
 **Cost.** Nothing for a step that holds no snapshot. Any other is as many steps of the dispersion as it has pieces.

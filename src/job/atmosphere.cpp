@@ -54,6 +54,16 @@ void check_dispersion(const Section& parameters, const Job& job) {
     parameters.refuse("convective_rain", why);
 }
 
+// Between two snapshots, of the intervals that the run enters.
+double shortest_interval(const Job& job) {
+  const std::vector<double>& times = job.field.times;
+  const auto [early, late] = std::minmax({job.timeline.start, job.timeline.time_at(job.timeline.steps)});
+  double shortest = INFINITY;
+  for (std::size_t k = 1; k < times.size(); ++k)
+    if (times[k] > early && times[k - 1] < late) shortest = std::min(shortest, times[k] - times[k - 1]);
+  return shortest;
+}
+
 bool is_dispersing_program(const Physics& physics) {
   return physics.program.find("\"disperse\"") != std::string::npos;
 }
@@ -204,6 +214,12 @@ void check_atmosphere(const Section& physics, const Job& job) {
     const auto variable = std::ranges::find(field.variables, *name, &field::Variable::name);
     const std::string why = variable == field.variables.end() ? "" : why_not_cape(*variable, field);
     if (!why.empty()) parameters.refuse("cape", why);
+    if (const double interval = shortest_interval(job);
+        variable != field.variables.end() && !variable->steady && std::abs(job.timeline.dt) > 1.01 * interval)
+      parameters.refuse("cape",
+                        fmt::format("it is read once a step, which would pass over whole snapshots; make "
+                                    "time.step {:g} s at most",
+                                    interval));
   }
   if (disperses(job.physics)) check_dispersion(parameters, job);
   if (parameters.has("max_age_days") &&

@@ -5,6 +5,7 @@ import pytest
 import tidewright as tw
 import xarray as xr
 from flat_air import GROUND, SCALE_HEIGHT, STILL, air, mixed_below, pressure, result, write_job
+from harness import tidewright
 
 TOP = 3000  # of the field, above the sea
 CONVECTIVE = {"ustar": [0.3], "heat": [150]}
@@ -96,6 +97,15 @@ def test_a_long_step_feels_each_hour_of_heat_in_its_turn(tmp_path, sense, hot_ho
     wanted = ends(600)
     for step in (5400, 7200, 21_600):
         assert ends(step) == pytest.approx(wanted, rel=0.06)
+
+
+def test_no_step_passes_over_an_hour_of_convection(tmp_path):
+    def job(step):
+        ds = air(range(7), cape=([0, 3000, 0, 0, 0, 0, 0], "J kg-1"))
+        return write_job(tmp_path, {"cape": "cape"}, {"height": 10, "count": 200}, 6 * 3600, step, ds)
+
+    assert result(job(3600)).height.isel(obs=-1).mean() > 2000
+    assert "time.step 3600 s at most" in tidewright("reference", job(7200), expect=2).stderr
 
 
 @pytest.mark.parametrize(
