@@ -10,6 +10,7 @@
 #include "client/roll_call.hpp"
 #include "client/room.hpp"
 #include "control/keys.hpp"
+#include "job/sparse_plan.hpp"
 #include "job/urls.hpp"
 #include "job/width.hpp"
 #include "physics/seed_sample.hpp"
@@ -199,6 +200,7 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
   if (shape->nodes < submission.job.copies)
     return unavailable(control::too_few_nodes_for(submission.job.copies, shape->nodes));
   submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
+  const job::Plan asked = submission.job.plan;
   TW_TRY(job::plan_on(submission.job, *shape));
   TW_TRY(job::check_secrets_can_be_hidden(submission.job));
   const auto sealed = [&](job::Job job) {
@@ -210,7 +212,9 @@ Result<JobId> Client::submit(job::Submission submission, std::optional<JobId> dr
     return tl::unexpected(control::definition_too_large());
   }
 
-  TW_TRY(check_room(*enquirer_, submission));
+  const Result<Density> density = check_room(*enquirer_, submission);
+  TW_TRY(density);
+  if (*density == Density::sparse) job::enlarge_shards(submission.job, asked, *shape);
 
   const JobId id = drawn ? *drawn : connection_->random();
   TW_TRY(upload_seeds(*enquirer_, connection_->clock(), id, submission));

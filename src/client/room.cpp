@@ -45,14 +45,14 @@ Estimate estimate(const job::Submission& submission, double room, std::chrono::d
 
 }  // namespace
 
-Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
+Result<Density> check_room(Enquirer& enquirer, job::Submission& submission) {
   job::Job& job = submission.job;
   const double most = physics::result_bytes_if_all_last(job);
   if (most <= control::DiskRoom::kept_bytes) {
     if (job.seeding.listed) job.result_bytes = static_cast<std::uint64_t>(most);
-    return {};
+    return Density::unknown;
   }
-  if (job.overcommit) return {};
+  if (job.overcommit) return Density::unknown;
   const auto outcome = enquirer.ask(control::ask::Room{job.copies});
   TW_TRY(outcome);
   const auto* room = std::get_if<control::DiskRoom>(&outcome->answer);
@@ -65,10 +65,11 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
   const auto usable = static_cast<double>(room->usable_bytes());
   if (seeds > std::max<double>(usable, control::seed_piece_bytes))
     return tl::unexpected(room->lacks_room_for_seeds(static_cast<std::uint64_t>(seeds), job.copies));
-  if (seeds + most <= usable) return {};
+  if (seeds + most <= usable) return Density::unknown;
   const auto time = sampling_time(job);
   const auto began = std::chrono::steady_clock::now();
-  if (physics::sample_stays_within(submission, plainly_fitting_share * (usable - seeds), time / 8)) return {};
+  if (physics::sample_stays_within(submission, plainly_fitting_share * (usable - seeds), time / 8))
+    return Density::sparse;
   const std::chrono::duration<double> spent = std::chrono::steady_clock::now() - began;
   const auto [least, packed, is_whole] =
       estimate(submission, usable - seeds, std::max(time - spent, time / 2));
@@ -86,7 +87,7 @@ Result<> check_room(Enquirer& enquirer, job::Submission& submission) {
                  "disks have room for {}\n",
                  all_copies(seeds + most), all_copies(usable));
     job.result_bytes = static_cast<std::uint64_t>(packed);
-    return {};
+    return Density::unknown;
   }
 
   return failure(fmt::format(

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "job/plan.hpp"
+#include "job/sparse_plan.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
 
@@ -166,6 +167,25 @@ TEST(Plan, KeepsAShardsSeedRowsWithinAnOrderWhateverTheTuning) {
       EXPECT_LE(job.plan.shard_size * (32 + 8 * values), 4 * MiB) << setting << " " << values;
     }
   }
+}
+
+TEST(Plan, EnlargesASparseJobsShardsUnlessTheyAreFewOrWereGivenOrMemoryIsShort) {
+  const auto growth = [](const std::string& count, const std::string& size, std::uint64_t memory_bytes) {
+    Job job = job_of({"particles.count=" + count, "time.end=1", "time.step=0.00025",
+                      "time.record_every=0.0005", "tuning.shard_size=" + size});
+    job.physics.columns.resize(3);
+    const ClusterShape cluster{8, 32, GiB, memory_bytes};
+    const Plan asked = job.plan;
+    EXPECT_TRUE(complete_plan(job, cluster));
+    const Plan before = job.plan;
+    enlarge_shards(job, asked, cluster);
+    EXPECT_EQ(job.plan.leg_steps, before.leg_steps);
+    return static_cast<double>(job.plan.shard_size) / before.shard_size;
+  };
+  EXPECT_GT(growth("1e7", "0", 4 * GiB), 2);
+  EXPECT_EQ(growth("1e5", "0", 4 * GiB), 1);
+  EXPECT_EQ(growth("1e7", "999", 4 * GiB), 1);
+  EXPECT_EQ(growth("1e7", "0", 64 * MiB), 1);
 }
 
 TEST(Plan, LengthensLegsThatWouldBeTooMany) {
