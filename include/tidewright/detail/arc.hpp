@@ -4,7 +4,13 @@
 [[gnu::always_inline]] inline Word bits_of(Real x) { return __builtin_bit_cast(Word, x); }
 [[gnu::always_inline]] inline Real real_of(Word x) { return __builtin_bit_cast(Real, x); }
 [[gnu::always_inline]] inline Real all(double x) { return x - Real{}; }
-[[gnu::always_inline]] inline Real size_of(Real x) { return real_of(bits_of(x) << 1 >> 1); }
+template <class Number>
+[[gnu::always_inline]] inline Number size_of(Number x) {
+  if constexpr (sizeof x == sizeof(double))
+    return __builtin_fabs(x);  // a shift would take a single number through the integer registers
+  else
+    return real_of(bits_of(x) << 1 >> 1);
+}
 
 // The coefficients sign^i * unit^n / n!, for n = first + i * stride.
 template <int count>

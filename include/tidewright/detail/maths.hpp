@@ -44,7 +44,7 @@ constexpr double degree = 3.14159265358979323846 / 180;
 #include "arc.hpp"
 }  // namespace one_lane
 
-// This is made true for clang, whose forms all have fused products.
+// This is made true for the wide forms, which have fused products (src/physics/compile/forms.hpp).
 constexpr bool has_arcs_in_line = false;
 
 // As moved_x() and moved_y(). In line, the two share their arc, and a vectorised loop makes no call.

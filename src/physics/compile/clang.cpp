@@ -27,8 +27,7 @@ template <template <decltype(sizeof 0)...> class Tuple> struct tidewright_indice
 constexpr std::pair<std::string_view, std::string_view> respellings[] = {
     {"_Index_tuple<__integer_pack(_Num)...>",
      "typename __make_integer_seq<tidewright_indices<_Index_tuple>::template of, size_t, _Num>::type"},
-    {"integer_sequence<_Tp, __integer_pack(_Num)...>", "__make_integer_seq<integer_sequence, _Tp, _Num>"},
-    {"has_arcs_in_line = false", "has_arcs_in_line = true"}};
+    {"integer_sequence<_Tp, __integer_pack(_Num)...>", "__make_integer_seq<integer_sequence, _Tp, _Num>"}};
 
 // g++'s Entry, with clang's step.
 constexpr std::string_view entry = R"(
@@ -156,7 +155,7 @@ std::string source_from(std::string_view headers, const SimpleStep& step) {
     if (!line.starts_with('#')) source.append(line).append("\n");
   });
   for (const auto& [theirs, ours] : respellings) boost::replace_all(source, theirs, ours);
-  return source + step.source +
+  return with_arcs_in_line(std::move(source)) + step.source +
          fmt::format(entry, fmt::arg("name", entry_name), fmt::arg("type", step.type),
                      fmt::arg("draws", step.draws));
 }

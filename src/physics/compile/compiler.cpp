@@ -349,9 +349,11 @@ struct Run {
   // The headers are not read again: one may have been saved since, and no form may see other macros than the
   // rest.
   Result<Files> compile(const std::function<bool()>& needs_wide_forms) {
+    const fs::path plain = scratch.path() / "physics.ii", wide = scratch.path() / "wide.ii";
+    if (!write_file(wide, with_arcs_in_line(read_file(plain)))) return failure(cannot_write);
     return make("physics.o", [&](std::size_t form) -> std::vector<std::string> {
       if (form > 0 && !needs_wide_forms()) return {};
-      std::vector<std::string> arguments = {"-c", scratch.path() / "physics.ii"};
+      std::vector<std::string> arguments = {"-c", form > 0 ? wide : plain};
       if (form > 0) std::ranges::copy(split(forms[form].options, " "), std::back_inserter(arguments));
       return arguments;
     });

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 namespace tidewright::physics {
 namespace {
 
@@ -35,6 +37,12 @@ std::string unequal_instructions() {
        {"ldmxcsr", "vldmxcsr", "fldcw", "fldenv", "frstor", "fxrstor", "fxrstor64", "xrstor", "xrstor64"})
     ban(setter);
   return R"(asm(".ifdef tidewright_is_wide\n)" + text + ".endif\");\n";
+}
+
+// The first match is in tidewright/detail/maths.hpp, which the prelude includes before the user's text.
+std::string with_arcs_in_line(std::string preprocessed) {
+  boost::replace_first(preprocessed, "has_arcs_in_line = false", "has_arcs_in_line = true");
+  return preprocessed;
 }
 
 // Each follows its size.

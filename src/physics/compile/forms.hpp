@@ -15,7 +15,7 @@ struct Form {
 };
 inline constexpr std::array forms = {
     Form{field::InstructionSet::plain, ""},
-    Form{field::InstructionSet::avx2, "-Wa,--defsym=tidewright_is_wide=1 -mavx2"},
+    Form{field::InstructionSet::avx2, "-Wa,--defsym=tidewright_is_wide=1 -mavx2 -mfma"},
     Form{field::InstructionSet::avx512,
          "-Wa,--defsym=tidewright_is_wide=1 "
          "-mavx512f -mavx512dq -mavx512vl -mprefer-vector-width=512"}};
@@ -23,6 +23,10 @@ inline constexpr std::array forms = {
 // A line of C++ that makes an error, in the wide forms, of each instruction whose results the first form
 // might not have. A physics for which the compiler chooses one goes without that form.
 std::string unequal_instructions();
+
+// Preprocessed text, as a wide form compiles it: with the short arc of Field::moved() in line. That needs fused
+// products, which the first form has only as calls.
+std::string with_arcs_in_line(std::string preprocessed);
 
 // As a job holds them. A library is empty if there is no such form.
 std::string joined(std::array<std::string, forms.size()> libraries);
