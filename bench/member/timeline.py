@@ -80,6 +80,13 @@ def tables(samples: list[Sample]) -> str:
     for name, phase in phases.items():
         lines.append(row(name, quantiles([reached(series, *phase) for series in nodes.values()])))
 
+    steps = [
+        sum(counts["steps"] - samples[0][1][node]["steps"] for node, counts in all.items() if node in nodes)
+        for _, all in samples
+    ]
+    mostly = next(at for (at, _), taken in zip(samples, steps, strict=True) if taken >= 0.9 * steps[-1])
+    lines += ["", f"From 90% of the steps to done: {samples[-1][0] - mostly:.1f} s"]
+
     ends = {node: reached(series, "steps", 0.999) for node, series in nodes.items()}
     most_ended = quantiles(list(ends.values()))[1]
     then = {node: [counts for at, counts in series if at <= most_ended][-1] for node, series in nodes.items()}
