@@ -1,4 +1,5 @@
 #include "exchange/exchange.hpp"
+#include "base/tune.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -68,7 +69,7 @@ void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId sel
 }
 
 void Exchange::set_batch_delay_min(Duration delay) {
-  batch_delay_ = std::max(batch_delay_for(view_->members.size()), delay);
+  batch_delay_ = std::max(batch_delay_for(view_->members.size()), delay) * int(tune("bd", 1));
 }
 
 void Exchange::set_thrifty(bool thrifty) {

@@ -1,4 +1,5 @@
 #include "supply/fetcher.hpp"
+#include "base/tune.hpp"
 
 #include <algorithm>
 
@@ -259,7 +260,7 @@ void Fetcher::work() {
 
 void Fetcher::send_gathered() {
   if (!gathered_.empty())
-    gatherer_->set(std::min(std::ssize(gathered_) * gathering_per_request, gathering_max));
+    gatherer_->set(std::min(std::ssize(gathered_) * gathering_per_request * int(tune("gather", 1)), gathering_max));
   send_all(std::exchange(gathered_, {}));
 }
 
@@ -332,6 +333,22 @@ std::optional<Fetcher::Need> Fetcher::take(Ticket ticket, std::optional<std::siz
   Need taken = std::move(need);
   if (--request.unmet > 0) return taken;
   jobs_.at(request.job).answers.add(platform_.clock.now() - request.sent_at);
+  if (tune("log", 0)) {
+    static platform::Instant logged;
+    static std::map<NodeId, std::pair<int, double>> late;
+    static int n, wants, urgent;
+    static double sum;
+    const double ms = 1e3 * platform::seconds(platform_.clock.now() - request.sent_at);
+    ++n, wants += request.needs.size(), sum += ms, urgent += taken.fetch->urgency <= 1;
+    if (ms > 150) ++late[request.reader].first, late[request.reader].second = std::max(late[request.reader].second, ms);
+    if (platform_.clock.now() - logged > 500ms) {
+      logged = platform_.clock.now();
+      std::string text;
+      for (auto [r, v] : late) text += fmt::format(" {}={}/{:.0f}", r == here ? "here" : view_->members[r].address, v.first, v.second);
+      platform_.log.info("WND n {} wants {} urgent {} mean {:.0f} late{}", n, wants, urgent, sum / n, text);
+      late.clear(), n = wants = urgent = 0, sum = 0;
+    }
+  }
   requests_.erase(found);
   return taken;
 }

@@ -1,4 +1,5 @@
 #include "supply/supply.hpp"
+#include "base/tune.hpp"
 
 #include "base/at_work.hpp"
 #include "job/plan.hpp"
@@ -55,7 +56,7 @@ struct Supply::Parts {
     for (const auto& [id, shelf] : shelves)
       if (shelf->dataset)
         share = std::max(
-            share, shelf->field().files.slab_snapshots_max() > 1 ? slab_share_for_long_pieces : slab_share);
+            share, shelf->field().files.slab_snapshots_max() > 1 ? slab_share_for_long_pieces : tune("slabs", 0.5));
     const auto slab_bytes = static_cast<std::size_t>(share * static_cast<double>(memory_bytes));
     brick_bytes = memory_bytes - slab_bytes;
     fetcher.set_slab_bytes(slab_bytes);

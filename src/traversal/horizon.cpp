@@ -1,4 +1,5 @@
 #include "traversal/horizon.hpp"
+#include "base/tune.hpp"
 
 #include <algorithm>
 

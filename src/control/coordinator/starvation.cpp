@@ -1,4 +1,5 @@
 #include "control/coordinator/starvation.hpp"
+#include "base/tune.hpp"
 
 #include <algorithm>
 
@@ -87,7 +88,7 @@ void Starvation::review(const membership::View& view, std::span<const NodeFacts>
     // A sound machine's loop is full only of hot wind, which would fill its heir's as well.
     const bool is_swamped = node.loop_share > full_loop_share && part < sound;
     const double pace = std::min(part, is_swamped ? *median / node.loop_share : 1);
-    if (!node.until && node.tried_s >= telling_s && pace < starved)
+    if (!node.until && node.tried_s >= telling_s && pace < tune("starved", 0.55))
       hold(node, pace, efficiencies.size() / nodes_per_starved_min, now);
   }
 }

@@ -1,0 +1,7 @@
+# No node waits for one late node
+
+**The question,** written before the first cluster. On real machines, what do idle threads wait for, second by second, and which of the review's changes shorten that?
+One machine cannot tell, since it lends an idle node's core to a busy one. Thirteen machines of 8 cores are the fewest that give `eighth` the target's load.
+
+**The second question,** written before the second cluster. On thirteen machines threads were busy for 98% of the time, so they show no waiting to cure. What do they wait for on 102, and why does a node there use twice the processor time for the same steps?
+And on 64 of those machines, with 16 nodes each: what are the last particles of forty members waiting for?
