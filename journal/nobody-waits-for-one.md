@@ -5,3 +5,5 @@ One machine cannot tell, since it lends an idle node's core to a busy one. Thirt
 
 **The second question,** written before the second cluster. On thirteen machines threads were busy for 98% of the time, so they show no waiting to cure. What do they wait for on 102, and why does a node there use twice the processor time for the same steps?
 And on 64 of those machines, with 16 nodes each: what are the last particles of forty members waiting for?
+
+**The third question,** written before the third cluster. On thirteen machines, of which two at a time lose 60% of their processors to `bench/member/thief.cpp`, what does each of the changes gain by itself?

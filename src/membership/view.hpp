@@ -66,6 +66,11 @@ struct View {
   bool present(NodeId node) const {
     return node < members.size() && members[node].standing == Standing::present;
   }
+  // The coordinator of a large cluster has a node's worth of work already. Whatever else it is given is late.
+  bool only_coordinates(NodeId node) const {
+    constexpr std::size_t large_cluster = 128;
+    return node == coordinator && members.size() > large_cluster;
+  }
   bool stays(NodeId node) const { return alive(node) && members[node].service == Service::serving; }
   // The process that was alive as `node` in an earlier view is absent or replaced in this one.
   bool has_lost(NodeId node, const View& earlier) const {

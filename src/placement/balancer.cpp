@@ -130,6 +130,8 @@ std::vector<Share> Balancer::shares(const membership::View& view) const {
       shares.push_back({id, std::max<int>(view.members[id].threads, 1) * node->second.speed * available});
     }
   }
+  if (shares.size() > 1 && tune("spare", 1))
+    std::erase_if(shares, [&](const Share& share) { return view.only_coordinates(share.node); });
   return shares;
 }
 

@@ -25,6 +25,13 @@ constexpr std::uint8_t attempt_here = 2;
 constexpr std::uint8_t urgency_of_later_windows = 2;
 constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms;
 
+// A request is late after both of these. Second readers are asked for slabs of at most this share of the bytes
+// that the job has loaded here. Requests that have stood for seconds are left to the probes.
+constexpr platform::Duration late_after_min = 100ms;
+constexpr double medians_until_late = 4, hedged_share_max = 0.03;
+constexpr std::uint64_t answers_for_a_median = 32;
+constexpr int ticks_to_hedge_max = 12;
+
 // A file may be crashing each node that opens it. This lets the dying tell the coordinator, or its successor.
 constexpr platform::Duration held_for = 3s, between_holds = 30s;
 
@@ -43,7 +50,8 @@ Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
       next_ticket_(platform.random() / 2),
       alarm_(platform.clock.alarm([this] { work(); })),
       ticker_(platform.clock.alarm([this] { on_tick(); })),
-      gatherer_(platform.clock.alarm([this] { send_gathered(); })) {
+      gatherer_(platform.clock.alarm([this] { send_gathered(); })),
+      hedger_(platform.clock.alarm([this] { hedge_late_requests(); })) {
   platform_.network.listen(Channel::wind, *this);
 }
 
@@ -110,8 +118,8 @@ void Fetcher::close(JobId job) {
     for (const auto& waiter : fetch->waiters) waiter->wake(job_stopped());
   if (const Latencies& answers = jobs_.at(job).answers; answers.count() > 0)
     platform_.log.info(
-        "job {:016x}: of {} requests for wind, half were met within {:.1f} ms, and 99% within {:.1f} ms", job,
-        answers.count(), answers.quantile_ms(0.5), answers.quantile_ms(0.99));
+        "job {:016x}: of {} requests for wind, half were met within {:.1f} ms, and 99% within {:.1f} ms; {} went to a second reader too", job,
+        answers.count(), answers.quantile_ms(0.5), answers.quantile_ms(0.99), jobs_.at(job).hedges);
   jobs_.erase(job);
   server_.close(job);
   relay_.close(job);
@@ -274,23 +282,82 @@ void Fetcher::send_all(Batches batches) {
 }
 
 void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
-  const auto& oldest = jobs_.at(batch.job).oldest;
   const Ticket first = std::exchange(next_ticket_, next_ticket_ + needs.size());
-  Ask ask{batch.job,
+  const Request& request = requests_[first] =
+      Request{batch.job, batch.reader, batch.is_to_former, std::move(needs), platform_.clock.now()};
+  if (batch.reader != here && !hedger_->is_set()) hedger_->set(late_after_min);
+  if (!send_ask(batch.reader, first, request.needs, batch.is_to_former)) move_on(first);
+}
+
+// The needs are unmet, and of one Batch. False if the network takes no frame for that reader.
+bool Fetcher::send_ask(NodeId reader, Ticket first, std::span<const Need> needs, bool reads_nothing) {
+  const Fetch& fetch = *needs.front().fetch;
+  Job& job = *job_of(fetch);
+  const field::BrickKey key = fetch.run.first();
+  const auto oldest = job.oldest.find(key.member);
+  Ask ask{job.shelf->id,
           first,
-          batch.member,
-          batch.snapshot,
-          oldest.contains(batch.member) ? oldest.at(batch.member) : batch.snapshot,
-          batch.urgency};
-  ask.reads_nothing = batch.is_to_former;
+          key.member,
+          key.snapshot,
+          oldest != job.oldest.end() ? oldest->second : key.snapshot,
+          fetch.urgency};
+  ask.reads_nothing = reads_nothing;
   for (const Need& need : needs)
     ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
-  requests_.emplace(
-      first, Request{batch.job, batch.reader, batch.is_to_former, std::move(needs), platform_.clock.now()});
-  if (batch.reader == here) return server_.on_ask(SlabServer::here, std::move(ask));
-  jobs_.at(batch.job).asked[batch.member].insert(peer_of(batch.reader));
-  if (!platform_.network.send(peer_of(batch.reader), Channel::wind, wire::encode(Message{std::move(ask)})))
-    move_on(first);
+  if (reader == here) {
+    server_.on_ask(SlabServer::here, std::move(ask));
+    return true;
+  }
+  job.asked[key.member].insert(peer_of(reader));
+  return platform_.network.send(peer_of(reader), Channel::wind, wire::encode(Message{std::move(ask)}));
+}
+
+// When all readers are late the median rises, so a full cluster or a slow store gets no extra requests.
+void Fetcher::hedge_late_requests() {
+  const platform::Instant now = platform_.clock.now();
+  bool is_any_left = false;
+  for (auto& [first, request] : requests_) {
+    if (request.reader == here || request.is_to_former || request.is_hedged || request.ticks >= ticks_to_hedge_max)
+      continue;
+    is_any_left = true;
+    Job& job = jobs_.at(request.job);
+    const platform::Duration age = now - request.sent_at;
+    if (age >= late_after_min && job.answers.count() >= answers_for_a_median &&
+        1e3 * platform::seconds(age) >= medians_until_late * job.answers.quantile_ms(0.5))
+      hedge(job, first, request);
+  }
+  if (is_any_left) hedger_->set(late_after_min / 2);
+}
+
+void Fetcher::hedge(Job& job, Ticket first, Request& request) {
+  if (static_cast<double>(job.hedged_bytes) >= tune("hedge", hedged_share_max) * static_cast<double>(job.shelf->bytes_loaded)) return;
+  const auto is_awaited = [](const Need& need) {
+    return need.fetch && need.attempt == 0 &&
+           std::ranges::any_of(need.fetch->run.pins(), [](const auto& pin) { return pin->is_awaited; });
+  };
+  const auto any = std::ranges::find_if(request.needs, is_awaited);
+  if (any == request.needs.end()) return;
+  // A reader holds back what is further ahead than its cache reaches, and would be like this node's.
+  const field::BrickKey key = any->fetch->run.first();
+  const field::Description& field = job.shelf->field();
+  if (any->fetch->urgency > server_.snapshots_that_fit(Moment::of(field, key.member, key.snapshot).member)) return;
+
+  request.is_hedged = true;
+  ++job.hedges;
+  const auto second_reader = [&](const Need& need) {
+    return is_awaited(need) ? std::optional(reader_of(job, {need.fetch, need.part, 1})) : std::nullopt;
+  };
+  std::set<field::SlabKey> slabs;
+  const std::span<const Need> needs = request.needs;
+  for (std::size_t begin = 0, end = 0; begin < needs.size(); begin = end) {
+    const std::optional<NodeId> reader = second_reader(needs[begin]);
+    for (end = begin + 1; end < needs.size() && second_reader(needs[end]) == reader;) ++end;
+    if (!reader || reader == request.reader) continue;
+    const auto run = needs.subspan(begin, end - begin);
+    send_ask(*reader, first + begin, run, false);
+    for (const Need& need : run)
+      if (slabs.insert(need.part.slab).second) job.hedged_bytes += field::Slabs(field, need.part.slab).bytes();
+  }
 }
 
 void Fetcher::on_frame(Peer from, ByteView frame) {
@@ -312,7 +379,7 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
   } else if (const Unknown* unknown = std::get_if<Unknown>(&message)) {
     for (const Ticket request : unknown->requests) repeat(request);
   } else {
-    on_refusal(std::get<Refusal>(message));
+    take_refusal(from, std::get<Refusal>(message));
   }
 }
 
@@ -384,9 +451,10 @@ void Fetcher::on_placed(Assembly& assembly) {
   if (job->trouble && fetch.error) review(*job);
 }
 
-void Fetcher::on_refusal(const Refusal& refusal) {
+void Fetcher::take_refusal(Peer from, const Refusal& refusal) {
   const auto request = requests_.find(refusal.request);
   if (request == requests_.end()) return;
+  if (const NodeId reader = request->second.reader; from != (reader == here ? SlabServer::here : peer_of(reader))) return;
   if (!refusal.error || refusal.error->kind == Error::Kind::unavailable)
     return move_on(refusal.request, refusal.error);
   // The source has changed or is damaged. A node fails a job only for what it has seen itself.

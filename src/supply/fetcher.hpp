@@ -1,6 +1,9 @@
 // The asker's half of the supply: splits a run of bricks into parts, asks each part's reader, and goes on
 // until it has them all. If a reader fails a request, its parts go to their second reader, and then are read
 // here. That is held against nobody: the next request goes to the first reader again.
+//
+// A request that is late and holds up particles is hedged: its second readers are asked too, with the same
+// tickets, and the first answer to each ticket counts. Only the first reader can refuse the request.
 #pragma once
 
 #include "base/latencies.hpp"
@@ -65,6 +68,7 @@ class Fetcher final : private SlabServer::Asker,
     platform::Instant sent_at;
     std::size_t unmet = needs.size();
     int ticks = 0;
+    bool is_hedged = false;
   };
   struct Job {
     std::shared_ptr<Shelf> shelf;
@@ -83,6 +87,7 @@ class Fetcher final : private SlabServer::Asker,
     bool shares_wind = false;         // with another job that is open
     std::optional<platform::Instant> held_at;
     Latencies answers;
+    std::uint64_t hedges = 0, hedged_bytes = 0;  // the bytes of the slabs that second readers were asked for
   };
   // Needs that agree in these go in one request.
   struct Batch {
@@ -99,7 +104,7 @@ class Fetcher final : private SlabServer::Asker,
   void on_frame(platform::Peer from, ByteView frame) override;
   void on_broken(platform::Peer peer) override;
   void on_slab(Ticket ticket, field::SharedSlab slab) override;
-  void on_refusal(const Refusal& refusal) override;
+  void on_refusal(const Refusal& refusal) override { take_refusal(SlabServer::here, refusal); }
   void on_short_of_room() override { assembler_.make_room(); }
   void on_placed(Assembly& assembly) override;
   void on_slabs_released() override { server_.wake(); }
@@ -120,6 +125,10 @@ class Fetcher final : private SlabServer::Asker,
   void send_gathered();
   void send_all(Batches batches);
   void send(const Batch& batch, std::vector<Need> needs);
+  bool send_ask(NodeId reader, Ticket first, std::span<const Need> needs, bool reads_nothing);
+  void hedge_late_requests();
+  void hedge(Job& job, Ticket first, Request& request);
+  void take_refusal(platform::Peer from, const Refusal& refusal);
   std::optional<Need> take(Ticket ticket, std::optional<std::size_t> bytes);
   void take_delivery(const Delivery& delivery, ByteView floats);
   std::vector<Need> withdraw(Ticket request);
@@ -144,7 +153,7 @@ class Fetcher final : private SlabServer::Asker,
   std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick
   Requests requests_;
   Ticket next_ticket_;
-  std::unique_ptr<platform::Alarm> alarm_, ticker_, gatherer_;
+  std::unique_ptr<platform::Alarm> alarm_, ticker_, gatherer_, hedger_;
   bool awake_ = false;
 };
 

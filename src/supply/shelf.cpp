@@ -163,6 +163,8 @@ bool Shelf::finish(field::BrickKey key, Slot& slot) const {
 
 bool Lease::ready() const { return !pin_->shelf->dataset || pin_->slot->fetched || pin_->is_given_up; }
 
+void Lease::note_awaited() const { pin_->is_awaited = true; }
+
 Result<field::BrickValues> Provider::get(field::BrickKey key) {
   Shelf& shelf = *shelf_;
   std::shared_ptr<Slot> slot = shelf.cache->claim(shelf.id, key);

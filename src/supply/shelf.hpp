@@ -87,6 +87,7 @@ struct Pin {
   // Its fetch failed before any step asked for it. A step that does ask has it fetched anew.
   mutable std::atomic<bool> is_given_up = false;
   mutable bool is_being_fetched = false;  // on the event loop only
+  mutable bool is_awaited = false;        // likewise: particles wait for it
 };
 
 inline auto job_stopped() { return unavailable("the job has stopped"); }

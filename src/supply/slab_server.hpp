@@ -36,6 +36,7 @@ class SlabServer {
   void on_ask(platform::Peer from, Ask ask);
   void on_probe(platform::Peer from, const Probe& probe);
   void on_progress(platform::Peer from, const Progress& progress);
+  std::int64_t snapshots_that_fit(std::uint64_t member) const { return cache_.snapshots_that_fit(member); }
   void forget_asker(platform::Peer asker);
   // Call it on letting go of slabs: a read may be waiting for their room.
   void wake();

@@ -38,6 +38,8 @@ class Lease {
   // Once true it stays so. Provider::get then waits only if the brick could not be read: that fails a job
   // only when a step asks for it, as on one machine. A formula's is true at once.
   bool ready() const;
+  // Particles wait for the brick, so a late reader of it is worth a second request.
+  void note_awaited() const;
 
  private:
   std::shared_ptr<const Pin> pin_;

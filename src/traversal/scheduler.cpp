@@ -149,7 +149,7 @@ std::size_t Scheduler::live_wind_bytes() const {
 std::uint32_t Scheduler::lead_max() const {
   if (shares_core_ && kit_.from_files()) return shared_lead_windows_max;
   if (live_wind_bytes() <= unfelt_wind_bytes) return kit_.windows.count();
-  const std::size_t heavy_bytes = std::max(heavy_wind_bytes_min, threads_ * MiB * std::size_t(tune("heavy", 96)));
+  const std::size_t heavy_bytes = std::max(heavy_wind_bytes_min, threads_ * MiB * std::size_t(tune("heavy", 96))) + supply_.counts().bytes_loaded / std::size_t(tune("earn", 8));
   return live_wind_bytes() > heavy_bytes ? tune("heavylead", 3) : tune("lead", 24);
 }
 
@@ -189,6 +189,7 @@ bool Scheduler::hold(QueueKey key, Queue& queue) {
   for (std::size_t i = 0; i < queue.leases.size(); ++i) {
     std::optional<supply::Lease>& lease = queue.leases[i];
     if (!lease) lease = supply_.hold(bricks_of(key)[i], key.window - frontier_.at(key.member));
+    if (lease) lease->note_awaited();
     ready &= lease && lease->ready();
   }
   return queue.ready = ready;

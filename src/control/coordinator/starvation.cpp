@@ -9,6 +9,7 @@ namespace {
 // Of the median efficiency. The network and the loop of such a machine suffer more than its tasks.
 constexpr double sound = 0.85, starved = 0.55;
 constexpr double weight_min = 0.15;
+constexpr double coordinators_weight = 1e-3;  // a home only if no other node can be
 constexpr std::size_t nodes_per_starved_min = 6;  // the others have memory for only a little more
 
 // Seconds of stepping since a node's return: to renew its efficiency, and to clear its record.
@@ -39,6 +40,7 @@ std::vector<double> home_weights(const membership::View& view, std::span<const N
   const auto efficiencies = by_efficiency(view, nodes);
   for (const auto& [part, node] : std::span(efficiencies).first(efficiencies.size() / nodes_per_starved_min))
     weights[node] = std::clamp((part - starved) / (sound - starved), weight_min, 1.0);
+  if (view.only_coordinates(view.coordinator) && tune("spare", 1)) weights[view.coordinator] = coordinators_weight;
   return weights;
 }
 
@@ -86,9 +88,9 @@ void Starvation::review(const membership::View& view, std::span<const NodeFacts>
   for (const auto& [part, id] : efficiencies) {
     Node& node = nodes_[id];
     // A sound machine's loop is full only of hot wind, which would fill its heir's as well.
-    const bool is_swamped = node.loop_share > full_loop_share && part < sound;
+    const bool is_swamped = tune("swamp", 0) && node.loop_share > full_loop_share && part < sound;
     const double pace = std::min(part, is_swamped ? *median / node.loop_share : 1);
-    if (!node.until && node.tried_s >= telling_s && pace < tune("starved", 0.55))
+    if (!node.until && node.tried_s >= telling_s && pace < tune("starved", 0.4))
       hold(node, pace, efficiencies.size() / nodes_per_starved_min, now);
   }
 }
