@@ -1,5 +1,4 @@
 #include "exchange/exchange.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -69,7 +68,7 @@ void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId sel
 }
 
 void Exchange::set_batch_delay_min(Duration delay) {
-  batch_delay_ = std::max(batch_delay_for(view_->members.size()), delay) * int(tune("bd", 1));
+  batch_delay_ = std::max(batch_delay_for(view_->members.size()), delay);
 }
 
 void Exchange::set_thrifty(bool thrifty) {

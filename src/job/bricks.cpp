@@ -1,5 +1,4 @@
 #include "job/bricks.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -86,7 +85,7 @@ field::Index choose_tile(const Job& job, const ClusterShape& cluster) {
   tile[0] = of_pieces[0];
   if (count_of(of_pieces) >= nodes && piece_of(job)[1] < cells_along(job, 1)) tile = of_pieces;
   const auto is_small = [&] {
-    return count_of(tile) > tune("tiles", 8) * nodes ||
+    return count_of(tile) > tiles_per_node_max * nodes ||
            (count_of(tile) > 2 * nodes && 8 * std::int64_t{tile[1]} * tile[2] <= tile_rows_by_levels_max / 2);
   };
   while (is_small()) {
@@ -132,7 +131,6 @@ bool fills_a_wide_box(const Job& job) {
 
 // Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
-  load_tunes(job.name);
   field::Index cells = job.plan.bricks.cells;
   const bool given = cells[0] > 0, whole_columns = job.field.vertical.needs_whole_columns();
   if (whole_columns) cells[2] = 0;

@@ -1,5 +1,4 @@
 #include "ledger/outbox.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 #include <limits>
@@ -102,7 +101,7 @@ void Gathering::run(const job::Job& job) {
 
 void Outbox::add(Bytes addressed, platform::Instant now) {
   if (next_.addressed.empty()) {
-    due_ = now + (patience * int(tune("ob", 1)));
+    due_ = now + patience;
     unsent_.insert(next_.number = ++begun_);
   }
   bytes_ += addressed.capacity();
@@ -114,7 +113,7 @@ void Outbox::note_source(Gathering::Source source) {
 }
 
 std::optional<Gathering> Outbox::next_gathering(bool at_once, platform::Instant now) {
-  if (next_.addressed.empty() || !(at_once || bytes_ >= (batch_bytes * int(tune("ob", 1))) || now >= due_)) return std::nullopt;
+  if (next_.addressed.empty() || !(at_once || bytes_ >= batch_bytes || now >= due_)) return std::nullopt;
   bytes_ = 0;
   return std::exchange(next_, {});
 }

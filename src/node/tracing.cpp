@@ -1,5 +1,4 @@
 #include "node/tracing.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -77,7 +76,6 @@ void Tracing::set_partners() {
 
 void Tracing::start(JobId id, job::SharedJob job) {
   if (runs_.contains(id)) return;
-  load_tunes(job->name);
   Run run{.id = id,
           .particles = job->trajectories_at_once(),
           .frames_before = platform_.network.frames_sent(),
@@ -135,7 +133,7 @@ void Tracing::set_pace() {
   double threads = 0;
   for (const membership::Member& member : view_->members) threads += std::max<int>(member.threads, 1);
   const Duration round(std::lround(particles / threads * visit_ns_usual));
-  const auto part_of_round = std::min<Duration>(std::max(round / 16, round / 4 - 8ms), 1ms * int(tune("delay", 10)));
+  const auto part_of_round = std::min<Duration>(std::max(round / 16, round / 4 - 8ms), 10ms);
   exchange_.set_batch_delay_min(std::max({nap_ * 3 / 2, part_of_round, strained}));
 }
 
@@ -362,17 +360,6 @@ std::vector<job::Activity> Tracing::activities() const {
     if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;
     activities.back().counts = counts_of(run);
-    static platform::Instant logged{};
-    static job::Counts was;
-    if (run.traversal && tune("log", 0) && platform_.clock.now() - logged > 450ms) {
-      const double all = platform::seconds(platform_.clock.now() - logged) * settings_.threads / 100;
-      logged = platform_.clock.now();
-      const job::Counts c = counts_of(run);
-      const auto d = [&](job::Use u) { return (c.time.seconds[int(u)] - was.time.seconds[int(u)]) / all; };
-      static Duration loop_was;
-      platform_.log.info("DBG {} step {:.0f} store {:.0f} wind {:.0f} nodes {:.0f} disk {:.0f} net {:.0f} none {:.0f} loop {:.0f} Msteps {} sentMB {} readMB {} gotMB {} khops {} frames {}", run.traversal->scheduler().debug(), d(job::Use::stepping), d(job::Use::storing), d(job::Use::waiting_for_wind), d(job::Use::waiting_for_nodes), d(job::Use::waiting_for_storage), d(job::Use::waiting_for_network), d(job::Use::waiting_for_particles), platform::seconds(in_loop_ - std::exchange(loop_was, in_loop_)) / all * settings_.threads, (c.steps - was.steps) / 1000000, (c.wire_bytes - was.wire_bytes) / MiB, (c.source_bytes_read - was.source_bytes_read) / MiB, (c.field_bytes_loaded - was.field_bytes_loaded) / MiB, (c.hops - was.hops) / 1000, c.messages - was.messages);
-      was = c;
-    }
   }
   return activities;
 }

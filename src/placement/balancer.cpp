@@ -1,5 +1,4 @@
 #include "placement/balancer.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -130,7 +129,7 @@ std::vector<Share> Balancer::shares(const membership::View& view) const {
       shares.push_back({id, std::max<int>(view.members[id].threads, 1) * node->second.speed * available});
     }
   }
-  if (shares.size() > 1 && tune("spare", 1))
+  if (shares.size() > 1)
     std::erase_if(shares, [&](const Share& share) { return view.only_coordinates(share.node); });
   return shares;
 }
@@ -292,7 +291,7 @@ const char* Balancer::shed(const membership::View& view, std::span<const Share> 
       cutter.propose(cut_, reviews_since_move_ >= reviews_between_moves);
   if (!next) return nullptr;
   excess_ += excess_learning * (next->cost_now_s / next->cost_s - 1 - excess_);
-  if (reason == nullptr && excess_ > tune("excess", 0.2) && stepping_s >= tune("pershed", 15) * moving_s &&
+  if (reason == nullptr && excess_ > excess_min && stepping_s >= stepping_per_shedding * moving_s &&
       next->cost_now_s - next->cost_s > plan_.grid.settling_s / 2)
     reason = "some nodes have far more left than others";
   if (reason == nullptr) return nullptr;

@@ -1,5 +1,4 @@
 #include "placement/router.hpp"
-#include "base/tune.hpp"
 
 #include <cmath>
 
@@ -219,7 +218,7 @@ bool Router::can_spare(double victims_us, double thiefs_us, unsigned threads) co
   const double least_us =
       std::max(theft_loads_min * load_us_ / threads, platform::seconds(exchange_.batch_delay()) * 1e6 / 4);
   return victims_us >= 4 * least_us &&
-         thiefs_us <= (job_.plan.grid.has_owners() ? tune("thief", 0.6) : thief_share) * victims_us;
+         thiefs_us <= (job_.plan.grid.has_owners() ? thief_share_with_owners : thief_share) * victims_us;
 }
 
 NodeId Router::find_victim(double backlog_us, unsigned threads) {

@@ -1,6 +1,5 @@
 #include "placement/tile_deal.hpp"
 
-#include "base/tune.hpp"
 #include <algorithm>
 #include <cmath>
 #include <numbers>
@@ -133,7 +132,7 @@ double relieve_owners(std::span<OwnedBrick> bricks, std::span<const Share> nodes
   std::ranges::stable_sort(owners, std::greater(), [](const Owner& owner) { return owner.level_with(0); });
   double movable_reading = movable * all_reading;
   for (Owner& owner : owners)
-    while (owner.level_with(0) > tune("over", 1.2) * all_cost / sizes)
+    while (owner.level_with(0) > overload_min * all_cost / sizes)
       if (!move_a_tile(owner, owners, movable_reading)) break;
   take_owners(tiles, bricks);
   return movable_reading / all_reading;

@@ -1,5 +1,4 @@
 #include "supply/fetcher.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 
@@ -25,8 +24,8 @@ constexpr std::uint8_t attempt_here = 2;
 constexpr std::uint8_t urgency_of_later_windows = 2;
 constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms;
 
-// A request is late after both of these. Second readers are asked for slabs of at most this share of the bytes
-// that the job has loaded here. Requests that have stood for seconds are left to the probes.
+// A request is late after both of these. Second readers are asked for slabs of at most this share of the
+// bytes that the job has loaded here. Requests that have stood for seconds are left to the probes.
 constexpr platform::Duration late_after_min = 100ms;
 constexpr double medians_until_late = 4, hedged_share_max = 0.03;
 constexpr std::uint64_t answers_for_a_median = 32;
@@ -118,8 +117,9 @@ void Fetcher::close(JobId job) {
     for (const auto& waiter : fetch->waiters) waiter->wake(job_stopped());
   if (const Latencies& answers = jobs_.at(job).answers; answers.count() > 0)
     platform_.log.info(
-        "job {:016x}: of {} requests for wind, half were met within {:.1f} ms, and 99% within {:.1f} ms; {} went to a second reader too", job,
-        answers.count(), answers.quantile_ms(0.5), answers.quantile_ms(0.99), jobs_.at(job).hedges);
+        "job {:016x}: of {} requests for wind, half were met within {:.1f} ms, and 99% within {:.1f} ms; {} "
+        "went to a second reader too",
+        job, answers.count(), answers.quantile_ms(0.5), answers.quantile_ms(0.99), jobs_.at(job).hedges);
   jobs_.erase(job);
   server_.close(job);
   relay_.close(job);
@@ -268,7 +268,7 @@ void Fetcher::work() {
 
 void Fetcher::send_gathered() {
   if (!gathered_.empty())
-    gatherer_->set(std::min(std::ssize(gathered_) * gathering_per_request * int(tune("gather", 1)), gathering_max));
+    gatherer_->set(std::min(std::ssize(gathered_) * gathering_per_request, gathering_max));
   send_all(std::exchange(gathered_, {}));
 }
 
@@ -317,7 +317,8 @@ void Fetcher::hedge_late_requests() {
   const platform::Instant now = platform_.clock.now();
   bool is_any_left = false;
   for (auto& [first, request] : requests_) {
-    if (request.reader == here || request.is_to_former || request.is_hedged || request.ticks >= ticks_to_hedge_max)
+    if (request.reader == here || request.is_to_former || request.is_hedged ||
+        request.ticks >= ticks_to_hedge_max)
       continue;
     is_any_left = true;
     Job& job = jobs_.at(request.job);
@@ -330,17 +331,21 @@ void Fetcher::hedge_late_requests() {
 }
 
 void Fetcher::hedge(Job& job, Ticket first, Request& request) {
-  if (static_cast<double>(job.hedged_bytes) >= tune("hedge", hedged_share_max) * static_cast<double>(job.shelf->bytes_loaded)) return;
+  if (static_cast<double>(job.hedged_bytes) >=
+      hedged_share_max * static_cast<double>(job.shelf->bytes_loaded))
+    return;
   const auto is_awaited = [](const Need& need) {
     return need.fetch && need.attempt == 0 &&
            std::ranges::any_of(need.fetch->run.pins(), [](const auto& pin) { return pin->is_awaited; });
   };
   const auto any = std::ranges::find_if(request.needs, is_awaited);
   if (any == request.needs.end()) return;
-  // A reader holds back what is further ahead than its cache reaches, and would be like this node's.
+  // The reader's Pacer holds back what is further ahead than its cache reaches. This node's cache stands for
+  // it.
   const field::BrickKey key = any->fetch->run.first();
   const field::Description& field = job.shelf->field();
-  if (any->fetch->urgency > server_.snapshots_that_fit(Moment::of(field, key.member, key.snapshot).member)) return;
+  if (any->fetch->urgency > server_.snapshots_that_fit(Moment::of(field, key.member, key.snapshot).member))
+    return;
 
   request.is_hedged = true;
   ++job.hedges;
@@ -356,7 +361,8 @@ void Fetcher::hedge(Job& job, Ticket first, Request& request) {
     const auto run = needs.subspan(begin, end - begin);
     send_ask(*reader, first + begin, run, false);
     for (const Need& need : run)
-      if (slabs.insert(need.part.slab).second) job.hedged_bytes += field::Slabs(field, need.part.slab).bytes();
+      if (slabs.insert(need.part.slab).second)
+        job.hedged_bytes += field::Slabs(field, need.part.slab).bytes();
   }
 }
 
@@ -400,22 +406,6 @@ std::optional<Fetcher::Need> Fetcher::take(Ticket ticket, std::optional<std::siz
   Need taken = std::move(need);
   if (--request.unmet > 0) return taken;
   jobs_.at(request.job).answers.add(platform_.clock.now() - request.sent_at);
-  if (tune("log", 0)) {
-    static platform::Instant logged;
-    static std::map<NodeId, std::pair<int, double>> late;
-    static int n, wants, urgent;
-    static double sum;
-    const double ms = 1e3 * platform::seconds(platform_.clock.now() - request.sent_at);
-    ++n, wants += request.needs.size(), sum += ms, urgent += taken.fetch->urgency <= 1;
-    if (ms > 150) ++late[request.reader].first, late[request.reader].second = std::max(late[request.reader].second, ms);
-    if (platform_.clock.now() - logged > 500ms) {
-      logged = platform_.clock.now();
-      std::string text;
-      for (auto [r, v] : late) text += fmt::format(" {}={}/{:.0f}", r == here ? "here" : view_->members[r].address, v.first, v.second);
-      platform_.log.info("WND n {} wants {} urgent {} mean {:.0f} late{}", n, wants, urgent, sum / n, text);
-      late.clear(), n = wants = urgent = 0, sum = 0;
-    }
-  }
   requests_.erase(found);
   return taken;
 }
@@ -454,7 +444,9 @@ void Fetcher::on_placed(Assembly& assembly) {
 void Fetcher::take_refusal(Peer from, const Refusal& refusal) {
   const auto request = requests_.find(refusal.request);
   if (request == requests_.end()) return;
-  if (const NodeId reader = request->second.reader; from != (reader == here ? SlabServer::here : peer_of(reader))) return;
+  if (const NodeId reader = request->second.reader;
+      from != (reader == here ? SlabServer::here : peer_of(reader)))
+    return;
   if (!refusal.error || refusal.error->kind == Error::Kind::unavailable)
     return move_on(refusal.request, refusal.error);
   // The source has changed or is damaged. A node fails a job only for what it has seen itself.

@@ -1,5 +1,4 @@
 #include "supply/slab_server.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 #include <boost/range/algorithm_ext/erase.hpp>
@@ -112,9 +111,7 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
   request->begun = true;
   cursors_.note_ask({ask.job, request->from, field, ask.member, shelf.backward()}, ask.oldest, ask.snapshot);
   cursors_moved_ = true;
-  const bool ok = admit(request, shelf);
-  if (static int paced; !ok && ++paced % 200 == 1) platform_.log.info("PACED {}", paced);
-  if (!ok)
+  if (!admit(request, shelf))
     early_[{ask.job, ask.member}].emplace(shelf.backward() ? -std::int64_t{ask.snapshot} : ask.snapshot,
                                           request);
   wake();

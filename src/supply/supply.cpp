@@ -1,5 +1,4 @@
 #include "supply/supply.hpp"
-#include "base/tune.hpp"
 
 #include "base/at_work.hpp"
 #include "job/plan.hpp"
@@ -56,7 +55,7 @@ struct Supply::Parts {
     for (const auto& [id, shelf] : shelves)
       if (shelf->dataset)
         share = std::max(
-            share, shelf->field().files.slab_snapshots_max() > 1 ? slab_share_for_long_pieces : tune("slabs", 0.5));
+            share, shelf->field().files.slab_snapshots_max() > 1 ? slab_share_for_long_pieces : slab_share);
     const auto slab_bytes = static_cast<std::size_t>(share * static_cast<double>(memory_bytes));
     brick_bytes = memory_bytes - slab_bytes;
     fetcher.set_slab_bytes(slab_bytes);

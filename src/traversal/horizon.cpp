@@ -1,5 +1,4 @@
 #include "traversal/horizon.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
 

@@ -1,8 +1,6 @@
 #include "traversal/scheduler.hpp"
-#include "base/tune.hpp"
 
 #include <algorithm>
-#include <fmt/format.h>
 
 namespace tidewright::traversal {
 namespace {
@@ -19,7 +17,9 @@ constexpr std::size_t held_queues_max = 256, passed_queues_max = 16;
 // further ahead. Stragglers would otherwise need as much again, and be stepped a few at a time.
 constexpr std::size_t unfelt_wind_bytes = 64 * MiB;
 // A long lead rides out the stalls of other machines, but the wind that it keeps must be paid for in fresh
-// memory.
+// memory. That is paid once, so the allowance grows with the wind that a job has loaded, until has_room()
+// ends it.
+constexpr std::size_t loaded_bytes_per_fresh_byte = 8;
 constexpr std::size_t heavy_wind_bytes_min = 256 * MiB, heavy_wind_bytes_per_thread = 96 * MiB;
 constexpr std::uint32_t lead_windows_max = 24, heavy_lead_windows_max = 3;
 constexpr std::uint32_t straggling_windows = 6;       // behind where the rear has been
@@ -40,7 +40,7 @@ Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::
       costs_(costs),
       shares_core_(shares_core),
       threads_(threads),
-      windows_ahead_(tune("ahead", 2)),
+      windows_ahead_(windows_ahead_min),
       strayed_from_(kit.bricks.count()) {}
 
 std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
@@ -114,14 +114,6 @@ void Scheduler::find_rear() {
   }
 }
 
-std::string Scheduler::debug() const {
-  if (surveyed_oldest_.empty()) return "none";
-  const auto m = surveyed_oldest_.begin()->first;
-  std::size_t adm = 0, unready = 0;
-  for (const auto& [key, queue] : queues_) adm += queue.admitted ? queue.particles.bytes() : 0, unready += queue.admitted && !queue.ready ? queue.particles.bytes() : 0;
-  return fmt::format("old {} rear {} front {} mean {:.1f} new {} lead {} liveMB {} queues {} kpart {} adm {} unready {} due {:.0f} avail {:.2f}", surveyed_oldest_.begin()->second, rear_.at(m), frontier_.at(m), horizon_.mean_window(m), queues_.empty() ? 0 : std::prev(queues_.end())->first.window, lead_max(), live_wind_bytes() / MiB, queues_.size(), queues_.bytes() / kit_.particle_bytes / 1000, adm / kit_.particle_bytes / 1000, unready / kit_.particle_bytes / 1000, due_ns_ / 1e6 / threads_, availability_);
-}
-
 double Scheduler::weight(QueueKey key) const {
   return kit_.from_files() ? horizon_.weight(key) / availability_ : 1;
 }
@@ -149,8 +141,9 @@ std::size_t Scheduler::live_wind_bytes() const {
 std::uint32_t Scheduler::lead_max() const {
   if (shares_core_ && kit_.from_files()) return shared_lead_windows_max;
   if (live_wind_bytes() <= unfelt_wind_bytes) return kit_.windows.count();
-  const std::size_t heavy_bytes = std::max(heavy_wind_bytes_min, threads_ * MiB * std::size_t(tune("heavy", 96))) + supply_.counts().bytes_loaded / std::size_t(tune("earn", 8));
-  return live_wind_bytes() > heavy_bytes ? tune("heavylead", 3) : tune("lead", 24);
+  const std::size_t heavy_bytes = std::max(heavy_wind_bytes_min, threads_ * heavy_wind_bytes_per_thread) +
+                                  supply_.counts().bytes_loaded / loaded_bytes_per_fresh_byte;
+  return live_wind_bytes() > heavy_bytes ? heavy_lead_windows_max : lead_windows_max;
 }
 
 bool Scheduler::is_within_limit(QueueKey key) const {

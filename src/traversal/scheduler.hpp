@@ -21,7 +21,6 @@ class Scheduler {
   Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange, Costs& costs,
             bool shares_core, unsigned threads);
 
-  std::string debug() const;
   Queues& queues() { return queues_; }
   const Queues& queues() const { return queues_; }
   // A member is stepped only within its limit.

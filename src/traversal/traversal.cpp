@@ -1,5 +1,4 @@
 #include "traversal/traversal.hpp"
-#include "base/tune.hpp"
 
 #include "job/plan.hpp"
 #include "traversal/messages.hpp"
@@ -217,13 +216,13 @@ std::unique_ptr<Work> Traversal::choose_work() {
   if (failure_ || ledger_.failure() || !supply_->has_grid()) return nullptr;
   // Threads take turns at the event loop, so the more there are, the longer each should stay away.
   // But each should have several tasks to come.
-  const double turn_ns = tune("task", 1) *
+  const double turn_ns =
       std::clamp(scheduler_.backlog_ns() / around_.threads / 4, 500e3 * std::min<int>(around_.threads, 4),
                  500e3 * std::min<int>(around_.threads, 18));
   // Messages wait during a visit, but a small part of a round is no loss. Long rounds can spare a larger
   // part.
   const double visit_ns_max =
-      std::clamp(around_.exchange.mean_backlog_us() * 1000 / 8 - 2e6, std::max(turn_ns, 2e6), std::max(turn_ns, 9e6));
+      std::clamp(around_.exchange.mean_backlog_us() * 1000 / 8 - 2e6, std::max(turn_ns, 2e6), 9e6);
   if (std::unique_ptr<Work> work = next_ledger_work(false)) return work;
   auto errand = sum_homes_.next_errand();
   if (!errand && !sum_outbox_.is_empty() && !around_.exchange.crowded())

@@ -10,7 +10,7 @@ namespace tidewright::control {
 // By NodeId: how much of its share of homes each should have. It is 1 for all but a few.
 std::vector<double> home_weights(const membership::View& view, std::span<const NodeFacts> nodes);
 
-// The few nodes that a pool is faster without: their tasks are starved, or their event loop alone is full.
+// The few nodes that a pool is faster without: their tasks get under a third of the usual processor time.
 // Only work shows whether one has recovered, so each is tried again after a while, which grows as it fails.
 class Starvation {
  public:
@@ -20,14 +20,11 @@ class Starvation {
  private:
   struct Node {
     std::uint64_t incarnation = 0;
-    job::TimeSpent spent;   // as last reported
-    double loop_share = 0;  // of its time, lately
+    double stepped_s = 0;  // as last reported
     double tried_s = 0;     // of each thread's stepping, since its return
     double pace = 1;        // against the median, when it was found starved
     std::optional<Duration> until;
     Duration hold{};  // the last
-
-    void note(const job::TimeSpent& now, unsigned threads);
   };
 
   void hold(Node& node, double pace, std::size_t held_max, Duration now);

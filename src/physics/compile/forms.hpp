@@ -24,8 +24,8 @@ inline constexpr std::array forms = {
 // might not have. A physics for which the compiler chooses one goes without that form.
 std::string unequal_instructions();
 
-// Preprocessed text, as a wide form compiles it: with the short arc of Field::moved() in line. That needs fused
-// products, which the first form has only as calls.
+// Preprocessed text, as a wide form compiles it: with the short arc of Field::moved() in line. That needs
+// fused products, which the first form has only as calls.
 std::string with_arcs_in_line(std::string preprocessed);
 
 // As a job holds them. A library is empty if there is no such form.

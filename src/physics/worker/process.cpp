@@ -1,13 +1,10 @@
 #include "physics/worker/process.hpp"
-#include "base/tune.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <link.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sched.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -163,8 +160,6 @@ Served<std::unique_ptr<Process>> Process::spawn(const Setting& setting) {
   pid_t child = 0;
   if (const int error = spawn_self(child, files, setting.confined); error != 0) return cannot_start(error);
   process->pid_ = child;
-  if (tune("nice", 5) > 0) setpriority(PRIO_PROCESS, child, tune("nice", 5));
-  if (sched_param none{}; tune("policy", 0) > 0) sched_setscheduler(child, tune("policy", 0), &none);
   return process;
 }
 

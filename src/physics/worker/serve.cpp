@@ -288,6 +288,8 @@ void serve() {
   closefrom(files_end);  // posix_spawn cannot do it before glibc 2.34
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, command.data());
+  // Other nodes wait for this node's loop, readers and sockets, so those go before its steps.
+  std::ignore = nice(5);
   auto* const desk =
       reinterpret_cast<Desk*>(map_aligned(sizeof(Desk), PROT_READ | PROT_WRITE, MAP_SHARED, desk_file));
   if (!desk) _exit(1);

@@ -64,22 +64,22 @@ using Ids = std::vector<NodeId>;
 
 TEST(Starvation, AStarvedMachineIsTriedAgainEverMoreSeldom) {
   Machines machines;
-  machines.set(3, 0.3F);
-  machines.set(4, 0.5F);
+  machines.set(3, 0.2F);
+  machines.set(4, 0.3F);
   EXPECT_EQ(machines.after(2s), Ids{3});
   EXPECT_EQ(machines.after(28s), Ids{3});
   EXPECT_EQ(machines.after(400ms), Ids{});
   EXPECT_EQ(machines.after(2s), Ids{3});
   machines.set(3, 0.8F);
   EXPECT_EQ(machines.after(45s), Ids{3});
-  machines.set(3, 0.3F);
+  machines.set(3, 0.2F);
   machines.has_work = false;
   EXPECT_EQ(machines.after(300s), Ids{}) << "an old efficiency is no evidence";
 }
 
 TEST(Starvation, OnlyALongAbsenceClearsAMachinesRecord) {
   Machines machines;
-  machines.set(3, 0.3F);
+  machines.set(3, 0.2F);
   EXPECT_EQ(machines.after(2s), Ids{3});
   machines.view.members[3].standing = membership::Standing::absent;
   machines.nodes[3].steadiness.note_loss(machines.now);
@@ -89,17 +89,18 @@ TEST(Starvation, OnlyALongAbsenceClearsAMachinesRecord) {
 
 TEST(Starvation, WorseMachinesTakeThePlacesOfEarlierOnes) {
   Machines machines;
-  for (const NodeId node : {1, 2, 3}) machines.set(node, 0.3F + 0.01F * static_cast<float>(node));
+  for (const NodeId node : {1, 2, 3}) machines.set(node, 0.2F + 0.01F * static_cast<float>(node));
   EXPECT_EQ(machines.after(2s), (Ids{1, 2}));
   machines.set(7, 0.1F);
   EXPECT_EQ(machines.after(1s), (Ids{1, 7}));
 }
 
-TEST(Starvation, AFullLoopCountsOnlyAgainstAWeakMachine) {
+// Its loop is full of hot wind, which would fill its heirs' loops next.
+TEST(Starvation, AFullLoopIsNoStarvation) {
   Machines machines;
   machines.swamped = {5, 6};
   machines.set(6, 0.6F);
-  EXPECT_EQ(machines.after(5s), Ids{6});
+  EXPECT_EQ(machines.after(5s), Ids{});
 }
 
 TEST(Starvation, MachinesThatAllSufferAreNotStarved) {
