@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tidewright VERSION 0.17.0 LANGUAGES C CXX)
+project(tidewright VERSION 0.18.0 LANGUAGES C CXX)
 
 include(cmake/settings.cmake)
 include(cmake/targets.cmake)

@@ -46,6 +46,7 @@ Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
              [this](std::size_t bytes) {
                server_.set_cache_bytes(slab_bytes_ - std::min(bytes, slab_bytes_ / 2));
              }),
+      may_hedge_(!settings.has_disk_cache),
       next_ticket_(platform.random() / 2),
       alarm_(platform.clock.alarm([this] { work(); })),
       ticker_(platform.clock.alarm([this] { on_tick(); })),
@@ -285,7 +286,7 @@ void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
   const Ticket first = std::exchange(next_ticket_, next_ticket_ + needs.size());
   const Request& request = requests_[first] =
       Request{batch.job, batch.reader, batch.is_to_former, std::move(needs), platform_.clock.now()};
-  if (batch.reader != here && !hedger_->is_set()) hedger_->set(late_after_min);
+  if (batch.reader != here && may_hedge_ && !hedger_->is_set()) hedger_->set(late_after_min);
   if (!send_ask(batch.reader, first, request.needs, batch.is_to_former)) move_on(first);
 }
 
@@ -392,7 +393,10 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
 // The first reader may have lost nothing but the connection, so ask what it still knows.
 void Fetcher::on_broken(Peer peer) {
   for (auto& [first, request] : requests_)
-    if (request.reader != here && peer_of(request.reader) == peer) request.ticks += ticks_to_probe;
+    if (request.reader != here && peer_of(request.reader) == peer) {
+      request.ticks += ticks_to_probe;
+      request.has_broken = true;
+    }
 }
 
 // The need of that ticket, which counts as met from now on. Nothing if it is met, or has another size.
@@ -572,7 +576,8 @@ void Fetcher::probe_readers() {
     if (!platform_.network.send(peer, Channel::wind, wire::encode(Message{probe})) ||
         !platform_.network.reaches(peer))
       for (const Ticket request : probe.requests) {
-        note_loss(request);
+        // Mere silence is no sign of a bad file, since a crash breaks the connection.
+        if (requests_.at(request).has_broken) note_loss(request);
         move_on(request);
       }
   }

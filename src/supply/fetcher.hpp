@@ -68,7 +68,7 @@ class Fetcher final : private SlabServer::Asker,
     platform::Instant sent_at;
     std::size_t unmet = needs.size();
     int ticks = 0;
-    bool is_hedged = false;
+    bool is_hedged = false, has_broken = false;
   };
   struct Job {
     std::shared_ptr<Shelf> shelf;
@@ -152,6 +152,7 @@ class Fetcher final : private SlabServer::Asker,
   Batches unsent_, gathered_;  // until the end of this turn, and for longer
   std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick
   Requests requests_;
+  const bool may_hedge_;  // a second reader would go to the store for what the first has on its disk
   Ticket next_ticket_;
   std::unique_ptr<platform::Alarm> alarm_, ticker_, gatherer_, hedger_;
   bool awake_ = false;

@@ -30,6 +30,7 @@ set_tests_properties(sim_scale_repeat PROPERTIES FAIL_REGULAR_EXPRESSION "tidewr
 set(count_copies _ZN10tidewright5store12count_copiesERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EENS0_6SpreadE)
 set(add_record _ZN10tidewright5store12ChunkBuilder3addEmSt4spanIKjLm18446744073709551615EES2_IKSt4byteLm18446744073709551615EE)
 add_executable(sim_stories stories/blocked_test.cpp stories/garbling_test.cpp stories/planted_test.cpp stories/reading_test.cpp
+                           stories/spared_coordinator_test.cpp
                            stories/restless_test.cpp stories/minority_test.cpp stories/new_registry_test.cpp
                            stories/departures_test.cpp stories/headway_test.cpp stories/moving_test.cpp
                            stories/regression_test.cpp stories/rereading_test.cpp stories/bystanders_test.cpp stories/restart_test.cpp

@@ -7,7 +7,7 @@ import pytest
 import wind_files
 from harness import WORKLOADS, Reference, tidewright, write_job
 
-VERSION = "0.17.0"
+VERSION = "0.18.0"
 DIGESTS = {
     "gyre": "f1baadae840dce588c36eb4b3f1e29ef",
     "jet": "722f18c9f5e669681ff559fbab200f16",
