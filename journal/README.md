@@ -17,6 +17,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Closed pools on 240 machines](pools-on-240-machines.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [A pool does without its starved machines, and steals from the late](starved-machines.md)
+- [No node waits for one late node](nobody-waits-for-one.md)
 - [0.16.0 on small machines, and seeds on shared hosts](small-machines-on-0.16.0.md)
 - [Compressed archives: the usual GRIB is unpacked in place, and levels go round](compressed-archives.md)
 - [What a byte of wind costs, and slabs that follow the bricks](a-byte-of-wind.md)
@@ -55,6 +56,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [On busy cores RK4 is near its limit, and the rest is a long tail](a-step-on-busy-cores.md)
 - [Heights are integrated once for each brick, and mixing is a few vector passes](heights-and-mixing.md)
 - [Turbulence, settling and deposition are one step, in vectors](turbulence.md)
+- [Well-mixed air stays so on slopes](well-mixed-on-slopes.md)
 - [An independent review of turbulence, deposition and footprints](dispersion-reviewed.md)
 - [Particles far above a ceiling are passed over, and go in batches of their own](particles-far-above-a-ceiling.md)
 - [One-particle steps take turns at their reads](steps-in-turns.md)
@@ -65,6 +67,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)
 - [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
 - [Overload: whatever is repeated gets cheaper or rarer](overload.md)
+- [A small job runs on a sector of the cluster](sectors.md)
 - [Reading each wind file once](reading-files-once.md)
 - [One supply for all jobs](one-supply-for-all-jobs.md)
 - [Stores block, and the disk cache keeps ranges](stores-and-the-disk-cache.md)
@@ -80,6 +83,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Eight threads on files waited for stragglers, and for the ends of legs](eight-threads-on-files.md)
 - [Results are sorted by tasks, which borrow their homes](results-off-the-loop.md)
 - [Short lives and frequent records are bound by cold memory](short-lives-and-many-records.md)
+- [Brief trajectories](brief-trajectories.md)
 - [Results travel packed and gathered, and pass the page cache by](fewer-bytes-and-letters.md)
 - [Results and hops are packed by the bit, and second copies avoid a slow partner](packing-by-the-bit.md)
 - [Results cross links as distances from a base](results-on-the-wire.md)

@@ -7,3 +7,6 @@ One machine cannot tell, since it lends an idle node's core to a busy one. Thirt
 And on 64 of those machines, with 16 nodes each: what are the last particles of forty members waiting for?
 
 **The third question,** written before the third cluster. On thirteen machines, of which two at a time lose 60% of their processors to `bench/member/thief.cpp`, what does each of the changes gain by itself?
+
+**The last questions,** written before the last cluster. On 102 machines, do the second reader and earlier moves of tiles gain anything? How do thirty days compare with 0.16.0's, three times in turn, and where does the time go now?
+On 1,027 nodes, is the tail gone once the coordinator is spared, and do ten jobs of four members take about as long as one of forty?

@@ -116,9 +116,10 @@ Worst class first. Each entry names its test in full.
 | [freight-04](bug-freight-04-an-input-in-netcdfs-spelling-is-replaced.md) | an input that is named as netCDF spells it is replaced | lost data | `system/test_exports_keep_what_is_there.py` | fixed |
 | [tidemark-01](bug-tidemark-01-a-note-that-is-read-late-erases-a-restored-job.md) | a note that is read late erases a job that `restore` confirmed | lost data | `unit/control/histories_test.cpp` | fixed |
 | [tidemark-02](bug-tidemark-02-damage-to-one-disks-notes-erases-a-restored-job.md) | two damaged bytes on one disk erase a job that `restore` confirmed | lost data | `unit/control/histories_test.cpp` | fixed |
-| [tidemark-03](bug-tidemark-03-a-move-forgets-the-high-water-mark.md) | `move` forgets an unfinished job's high-water mark | lost data | `bugs/tidemark-03-a-move-forgets-the-high-water-mark.py` | open |
+| [tidemark-03](bug-tidemark-03-a-move-forgets-the-high-water-mark.md) | `move` forgets an unfinished job's high-water mark | lost data | `unit/control/marks_test.cpp` | fixed |
 | [tidemark-04](bug-tidemark-04-a-repeated-backup-rereads-from-memory.md) | a repeated `backup` rereads its files from memory | lost data | `system/test_backups_hold.py` | fixed |
 | [tidemark-05](bug-tidemark-05-a-note-of-the-same-list-erases-a-restored-job.md) | a note of nodes that were only away erases a job that `restore` confirmed | lost data | `unit/control/histories_test.cpp` | fixed |
+| [void-notes](bug-void-notes-old-notes-end-a-restored-job.md) | a note from before a restore ends the job in three more places | lost data | `system/test_void_notes.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -576,30 +577,30 @@ Worst class first. Each entry names its test in full.
 | [air-05](bug-air-05-a-third-job-forgot-what-left-the-first.md) | the third job of a chain forgot what had left the first | wrong answer | `system/test_unknown_air.py` | fixed |
 | [air-06](bug-air-06-a-column-was-clean-once-particles-left-by-the-top.md) | a column was clean once its particles had left by the top | wrong answer | `system/test_unknown_air.py` | fixed |
 | [air-07](bug-air-07-an-inert-footprint-was-cut-short.md) | an inert gas's footprint was cut short by deposition | wrong answer | `system/test_unknown_air.py` | fixed |
-| [air-08](bug-air-08-diffusion-drains-air-into-a-sloping-layer.md) | diffusion drains air into a boundary layer whose top slopes | wrong answer | `bugs/air-08-diffusion-drains-air-into-a-sloping-layer.py` | open |
-| [air-09](bug-air-09-eddies-heap-air-where-the-layer-is-shallow.md) | eddies heap air where the boundary layer is shallow | wrong answer | `bugs/air-09-eddies-heap-air-where-the-layer-is-shallow.py` | open |
-| [air-10](bug-air-10-the-layers-top-pumps-air-onto-mountains.md) | the boundary layer's top pumps air onto mountains | wrong answer | `bugs/air-10-the-layers-top-pumps-air-onto-mountains.py` | open |
-| [air-11](bug-air-11-a-particle-that-gains-mass-is-dumped.md) | a particle that gains mass is stopped, and its mass dumped | wrong answer | `bugs/air-11-a-particle-that-gains-mass-is-dumped.py` | open |
-| [air-12](bug-air-12-a-refusals-advice-makes-mean-rain-late.md) | a refusal's advice makes mean rain late | wrong answer | `bugs/air-12-a-refusals-advice-makes-mean-rain-late.py` | open |
+| [air-08](bug-air-08-diffusion-drains-air-into-a-sloping-layer.md) | diffusion drains air into a boundary layer whose top slopes | wrong answer | `system/test_well_mixed.py` | fixed |
+| [air-09](bug-air-09-eddies-heap-air-where-the-layer-is-shallow.md) | eddies heap air where the boundary layer is shallow | wrong answer | `system/test_well_mixed.py` | fixed |
+| [air-10](bug-air-10-the-layers-top-pumps-air-onto-mountains.md) | the boundary layer's top pumps air onto mountains | wrong answer | `system/test_well_mixed.py` | fixed |
+| [air-11](bug-air-11-a-particle-that-gains-mass-is-dumped.md) | a particle that gains mass is stopped, and its mass dumped | wrong answer | `system/test_well_mixed.py` | fixed |
+| [air-12](bug-air-12-a-refusals-advice-makes-mean-rain-late.md) | a refusal's advice makes mean rain late | wrong answer | `system/test_rain_meanings.py` | fixed |
 | [beyond-the-cut](bug-beyond-the-cut-a-read-beyond-the-cut-gets-the-edge.md) | a read beyond `cut_to_run` gets the wind at the edge | wrong answer | `system/test_archives.py` | fixed |
 | [blind-new-etcd](bug-blind-new-etcd-a-new-etcd-denies-jobs.md) | a new etcd denies jobs of disks that it has not heard of | wrong answer | `unit/control/histories_test.cpp` | fixed in part |
 | [brink-01](bug-brink-01-a-large-deletion-hides-what-other-jobs-store.md) | after a large deletion, a cancelled job reads short, and exits 0 | wrong answer | `unit/control/marks_test.cpp` | fixed in part |
 | [brink-02](bug-brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.md) | a new coordinator forgets what a job of many shards has stored, and traces it again | wrong answer | `bugs/brink-02-a-new-coordinator-forgets-a-large-jobs-stored-shards.py` | fixed in part |
 | [clang-forms](bug-clang-forms-what-the-check-left-out.md) | clang's step may differ where the check did not look | wrong answer | `unit/physics/simple_step_test.cpp` | fixed |
 | [distant-name](bug-distant-name-a-second-file-for-a-time-goes-unseen.md) | a second file for a time of a short run goes unseen | wrong answer | `system/test_archives.py` | fixed |
-| [dry-step](bug-dry-step-deposition-depends-on-the-step.md) | without turbulence, dry deposition depends on the step | wrong answer | `bugs/dry-step-deposition-depends-on-the-step.py` | open |
+| [dry-step](bug-dry-step-deposition-depends-on-the-step.md) | without turbulence, dry deposition depends on the step | wrong answer | `system/test_well_mixed.py` | fixed |
 | [field-30](bug-field-30-carbon-was-released-as-the-gas.md) | a flux of carbon was released as the gas | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [field-31](bug-field-31-ecmwfs-fluxes-were-upside-down.md) | ECMWF's fluxes were upside down once converted | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [field-32](bug-field-32-sectors-were-taken-for-months.md) | sectors were taken for months | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [field-33](bug-field-33-a-sign-in-the-files-words-was-passed-over.md) | a sign in the file's own words was passed over | wrong answer | `system/test_flux_meanings.py` | fixed |
-| [field-34](bug-field-34-a-samples-dates-and-hemispheres-are-ignored.md) | a sample table's dates and hemispheres are ignored | wrong answer | `bugs/field-34-a-samples-dates-and-hemispheres-are-ignored.py` | open |
-| [field-36](bug-field-36-convective-rain-is-counted-twice.md) | convective rain is counted twice | wrong answer | `bugs/field-36-convective-rain-is-counted-twice.py` | open |
-| [field-37](bug-field-37-a-clear-sky-beside-rain-ends-particles.md) | a clear sky beside rain ends particles | wrong answer | `bugs/field-37-a-clear-sky-beside-rain-ends-particles.py` | open |
+| [field-34](bug-field-34-a-samples-dates-and-hemispheres-are-ignored.md) | a sample table's dates and hemispheres are ignored | wrong answer | `system/test_tables_and_means.py` | fixed |
+| [field-36](bug-field-36-convective-rain-is-counted-twice.md) | convective rain is counted twice | wrong answer | `system/test_rain_meanings.py` | fixed |
+| [field-37](bug-field-37-a-clear-sky-beside-rain-ends-particles.md) | a clear sky beside rain ends particles | wrong answer | `system/test_rain_meanings.py` | fixed |
 | [field-38](bug-field-38-a-flux-maps-own-dates-were-thrown-away.md) | `start` and `every` threw a flux map's own dates away | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [field-39](bug-field-39-marks-in-a-flux-map-became-uptake.md) | undeclared marks in a flux map became uptake | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [field-40](bug-field-40-a-running-total-was-emitted-in-each-record.md) | a running total was emitted again in each record | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [field-41](bug-field-41-a-molar-mass-in-kilograms.md) | a molar mass in kg/mol was taken for g/mol | wrong answer | `system/test_flux_meanings.py` | fixed |
-| [field-42](bug-field-42-a-row-of-totals-is-a-release.md) | a row of totals is a release, or a station | wrong answer | `bugs/field-42-a-row-of-totals-is-a-release.py` | open |
+| [field-42](bug-field-42-a-row-of-totals-is-a-release.md) | a row of totals is a release, or a station | wrong answer | `system/test_tables_and_means.py` | fixed |
 | [field-44](bug-field-44-the-advice-for-carbon-doubled-ethanol.md) | the advice for a flux of carbon doubled ethanol | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [gauge-01](bug-gauge-01-a-sum-or-a-mean-over-time-keeps-its-units.md) | a sum or a mean over time is read by its old units | wrong answer | `system/test_flux_wording.py` | fixed |
 | [gauge-02](bug-gauge-02-soil-organic-carbon-passes-for-soot.md) | soil organic carbon passes for soot | wrong answer | `system/test_flux_wording.py` | fixed |
@@ -614,7 +615,7 @@ Worst class first. Each entry names its test in full.
 | [link-10](bug-link-10-notes-outlive-corrected-grib-tables.md) | notes outlive corrected GRIB tables | wrong answer | `system/test_short_cuts.py` | fixed |
 | [link-13](bug-link-13-a-small-zarr-wind-gets-no-checksums.md) | a small Zarr wind gets no checksums | wrong answer | `system/test_wind_copies.py` | fixed |
 | [link-14](bug-link-14-a-small-wind-of-many-objects-gets-no-checksums.md) | a small wind of many objects gets no checksums | wrong answer | `system/test_wind_copies.py` | fixed |
-| [lone-particle](bug-lone-particle-all-rows-leave-at-noon.md) | an inventory with one particle to a row emits all at noon | wrong answer | `bugs/lone-particle-all-rows-leave-at-noon.py` | open |
+| [lone-particle](bug-lone-particle-all-rows-leave-at-noon.md) | an inventory with one particle to a row emits all at noon | wrong answer | `system/test_tables_and_means.py` | fixed |
 | [month-bounds](bug-month-bounds-bounds-that-end-on-a-last-day.md) | a month's amount was spread over a day less | wrong answer | `system/test_flux_meanings.py` | fixed |
 | [negative-count](bug-negative-count-of-an-unrepeatable-physics.md) | an unrepeatable physics can leave a negative count | wrong answer | none | open |
 | [no-condition](bug-no-condition-late-writes-to-a-lax-server.md) | late writes to a server that ignores conditions | wrong answer | `system/test_exports_keep_what_is_there.py` | fixed in part |
@@ -622,12 +623,12 @@ Worst class first. Each entry names its test in full.
 | [noted-02](bug-noted-02-a-differing-copy-is-traced.md) | a differing copy of a large wind is traced | wrong answer | `system/test_wind_copies.py` | fixed |
 | [noted-03](bug-noted-03-a-stations-layer-past-the-top-read-low.md) | a station whose layer reached past the top read too low | wrong answer | `system/test_unknown_air.py` | fixed |
 | [noted-04](bug-noted-04-going-on-forgot-dropped-seeds.md) | a job that went on forgot dropped seeds | wrong answer | `system/test_unknown_air.py` | fixed |
-| [noted-05](bug-noted-05-a-visible-reset-of-rain-passes.md) | a visible reset of a running total of rain passes | wrong answer | `bugs/noted-05-a-visible-reset-of-rain-passes.py` | open |
-| [noted-06](bug-noted-06-a-wind-driven-current-takes-markers.md) | a "wind-driven" current takes markers for speeds | wrong answer | `bugs/noted-06-a-wind-driven-current-takes-markers.py` | open |
+| [noted-05](bug-noted-05-a-visible-reset-of-rain-passes.md) | a visible reset of a running total of rain passes | wrong answer | `system/test_rain_meanings.py` | fixed |
+| [noted-06](bug-noted-06-a-wind-driven-current-takes-markers.md) | a "wind-driven" current takes markers for speeds | wrong answer | `system/test_tables_and_means.py` | fixed |
 | [noted-07](bug-noted-07-differing-sums-pass-for-twins.md) | NCEP's differing sums pass for twins | wrong answer | `system/test_short_cuts.py` | fixed |
-| [noted-08](bug-noted-08-a-daily-mean-without-cell-methods-is-late.md) | a daily mean without `cell_methods` is half a day late | wrong answer | `bugs/noted-08-a-daily-mean-without-cell-methods-is-late.py` | open |
+| [noted-08](bug-noted-08-a-daily-mean-without-cell-methods-is-late.md) | a daily mean without `cell_methods` is half a day late | wrong answer | `system/test_tables_and_means.py` | fixed |
 | [noted-09](bug-noted-09-two-stars-leave-out-files.md) | `**.nc` leaves out files in silence | wrong answer | `system/test_short_cuts.py` | fixed |
-| [noted-15](bug-noted-15-a-long-step-misses-an-hour-of-heat.md) | a long step misses an hour of heat | wrong answer | `bugs/noted-15-a-long-step-misses-an-hour-of-heat.py` | open |
+| [noted-15](bug-noted-15-a-long-step-misses-an-hour-of-heat.md) | a long step misses an hour of heat | wrong answer | `system/test_well_mixed.py` | fixed |
 | [noted-16](bug-noted-16-reference-fails-a-job-that-a-cluster-finishes.md) | `reference` fails a job that a cluster finishes | wrong answer | `system/test_short_cuts.py` | fixed in part |
 | [own-decay](bug-own-decay-a-footprint-ignored-a-decay-in-own-code.md) | a footprint ignored a decay in the physics' own code | wrong answer | `system/test_unknown_air.py` | fixed |
 | [revived-by-forget](bug-revived-by-forget-a-deleted-job-returns.md) | a deleted job returns once every disk that knew is forgotten | wrong answer | `system/test_old_notes.py` | open |
@@ -645,7 +646,7 @@ Worst class first. Each entry names its test in full.
 | [mirror-03](bug-mirror-03-a-differing-copy-behind-fuse-is-traced.md) | a differing copy behind FUSE is traced | wrong answer | `system/test_wind_disks.py` | fixed |
 | [mirror-05](bug-mirror-05-a-cluster-fails-a-job-that-reference-finishes.md) | a default cluster fails a job that `reference` finishes | wrong answer | `system/test_short_cuts.py` | fixed |
 | [mirror-07](bug-mirror-07-a-late-node-traces-a-damaged-clone.md) | a node that joins late traces a damaged clone of the wind | wrong answer | `system/test_wind_disks.py` | fixed |
-| [last-01](bug-last-01-void-notes-count-and-a-deleted-job-returns.md) | `delete` and `drain` count void notes, and a deleted job returns | wrong answer | `bugs/last-01-void-notes-count-and-a-deleted-job-returns.py` | open |
+| [last-01](bug-last-01-void-notes-count-and-a-deleted-job-returns.md) | `delete` and `drain` count void notes, and a deleted job returns | wrong answer | `system/test_void_notes.py` | fixed |
 | [last-03](bug-last-03-climatologies-and-running-sums-keep-their-units.md) | climatologies and running sums kept their units | wrong answer | `system/test_flux_wording.py` | fixed |
 | [last-05](bug-last-05-a-word-for-soot-silences-carbon.md) | a word for soot silenced carbon | wrong answer | `system/test_flux_wording.py` | fixed |
 | [last-06](bug-last-06-a-files-sign-convention-is-ignored.md) | a file's sign convention was ignored | wrong answer | `system/test_flux_wording.py` | fixed |
@@ -690,7 +691,7 @@ Worst class first. Each entry names its test in full.
 | [twentieth-05](bug-twentieth-05-an-odd-login-in-a-comment-is-exported.md) | a login with a space or a slash in its name is exported from a comment | security | `system/test_credentials_stay.py` | fixed |
 | [link-15](bug-link-15-a-secret-under-inputs.md) | a secret under `inputs` was stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [freight-03](bug-freight-03-some-passwords-and-tokens-are-still-stored.md) | some passwords and tokens are still stored | security | `system/test_secrets_in_any_key.py` | fixed |
-| [last-08](bug-last-08-secrets-in-rare-forms-of-url-are-stored.md) | secrets in three rare forms of URL are stored | security | `system/test_secrets_in_any_key.py` | open |
+| [last-08](bug-last-08-secrets-in-rare-forms-of-url-are-stored.md) | secrets in three rare forms of URL are stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -831,7 +832,7 @@ Worst class first. Each entry names its test in full.
 | [many-02](bug-many-02-silent-peers-are-dialled-without-end.md) | dialling feeds on itself | hang or crash | `sim/stories/overload_test.cpp` | fixed |
 | [mirror-01](bug-mirror-01-a-copy-that-is-not-mounted-at-submit-is-never-read.md) | a sound copy that is not mounted during `submit` is never read | hang or crash | `system/test_wind_disks.py` | fixed |
 | [mirror-02](bug-mirror-02-a-sound-copy-on-a-node-that-was-away-is-never-read.md) | sound copies on nodes that come after `submit` are never read | hang or crash | `system/test_wind_disks.py` | fixed in part |
-| [last-02](bug-last-02-a-winds-own-disk-is-taken-for-a-clone.md) | a large wind's own disk is taken for a clone, and the job pauses for good | hang or crash | `bugs/last-02-a-disk-that-is-attached-again-pauses-a-job-for-good.py` | open |
+| [last-02](bug-last-02-a-winds-own-disk-is-taken-for-a-clone.md) | a large wind's own disk is taken for a clone, and the job pauses for good | hang or crash | `system/test_wind_disks.py` | fixed in part |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -1083,8 +1084,8 @@ Worst class first. Each entry names its test in full.
 | [ferry](bug-ferry-a-piece-of-seeds-stays-in-etcd.md) | a piece of seeds stays in etcd, or is sent again and again | other promise | none | open |
 | [field-24b](bug-field-24b-members-appended-to-zarr-2.md) | members that were appended to a Zarr 2 store are refused | other promise | `bugs/field-24b-members-appended-to-zarr-2.py` | open |
 | [field-25b](bug-field-25b-zarr-2-behind-a-cache-that-forbids.md) | a Zarr 2 store behind a cache that forbids is refused | other promise | `bugs/field-25b-zarr-2-behind-a-cache-that-forbids.py` | open |
-| [field-35](bug-field-35-the-advice-for-plain-columns-is-refused.md) | the advice for soundings without kernels is refused | other promise | `bugs/field-35-the-advice-for-plain-columns-is-refused.py` | open |
-| [field-43](bug-field-43-gfss-first-file-has-no-rain.md) | a GFS forecast is refused since its first file has no rain | other promise | `bugs/field-43-gfss-first-file-has-no-rain.py` | open |
+| [field-35](bug-field-35-the-advice-for-plain-columns-is-refused.md) | the advice for soundings without kernels is refused | other promise | `system/test_tables_and_means.py` | fixed |
+| [field-43](bug-field-43-gfss-first-file-has-no-rain.md) | a GFS forecast is refused since its first file has no rain | other promise | `system/test_rain_meanings.py` | fixed |
 | [gauge-04](bug-gauge-04-negative-emissions-are-taken-for-a-sign.md) | "negative emissions" in a comment are taken for the flux's sign | other promise | `system/test_flux_wording.py` | fixed |
 | [gauge-05](bug-gauge-05-leaving-by-a-side-spoils-a-product.md) | a particle that leaves by a side makes a product NaN | other promise | `system/test_unknown_air.py` | fixed |
 | [gauge-07](bug-gauge-07-low-stations-are-slow-under-300-hpa.md) | low stations are slow to check if the levels end at 300 hPa | other promise | `system/test_unknown_air.py` | fixed |
@@ -1097,13 +1098,13 @@ Worst class first. Each entry names its test in full.
 | [link-08](bug-link-08-nodes-go-on-writing.md) | nodes went on writing an interrupted export | other promise | `system/test_exports_keep_what_is_there.py` | fixed |
 | [link-11](bug-link-11-one-broken-listing.md) | one broken listing was not asked for again | other promise | `system/test_exports_keep_what_is_there.py` | fixed |
 | [link-12](bug-link-12-a-short-run-on-a-long-local-archive-is-refused.md) | a short run on a long local archive is refused | other promise | `system/test_short_cuts.py` | fixed |
-| [many-03](bug-many-03-small-jobs-spread-over-all-nodes.md) | small jobs spread over all nodes | other promise | `bugs/many-03-small-jobs-spread-over-all-nodes.py` | open |
+| [many-03](bug-many-03-small-jobs-spread-over-all-nodes.md) | small jobs spread over all nodes | other promise | `system/test_many_jobs.py` | fixed |
 | [needless-warning](bug-needless-warning-whole-reads-warn-of-losses.md) | whole reads of a cancelled job warn of losses | other promise | `sim/stories/stopped_jobs_test.cpp` | fixed |
 | [rare-refusals](bug-rare-refusals-of-sound-input.md) | five kinds of sound input are refused | other promise | none | open |
 | [roll-01](bug-roll-01-a-large-state.md) | a large State takes over a minute to compile | other promise | `system/test_simple_steps.py` | fixed |
 | [roll-03](bug-roll-03-a-recount-goes-by-the-memory-at-submit.md) | a recount goes by the nodes' memory at `submit` | other promise | `bugs/roll-03-a-recount-goes-by-the-memory-at-submit.py` | open |
 | [slow-mending](bug-slow-mending-of-tiny-chunks.md) | very many tiny chunks are mended slowly | other promise | none | open |
-| [steward-09](bug-steward-09-a-restored-jobs-old-id-needs-etcd.md) | a restored job's old id cannot be read while etcd is down | other promise | `bugs/steward-09-a-restored-jobs-old-id-needs-etcd.py` | open |
+| [steward-09](bug-steward-09-a-restored-jobs-old-id-needs-etcd.md) | a restored job's old id cannot be read while etcd is down | other promise | `system/test_void_notes.py` | fixed |
 | [steward-12](bug-steward-12-overlapping-back-ups-drop-a-job-from-the-list.md) | overlapping back-ups drop a job from the list | other promise | `system/test_partial_knowledge.py` | fixed |
 | [steward-13](bug-steward-13-a-node-that-checks-its-disk-fails-a-restore.md) | one node that checks its disk makes `restore` fail | other promise | `sim/stories/rereading_test.cpp` | fixed |
 | [steward-14](bug-steward-14-nodes-run-errands-for-the-cluster-whose-file-is-there-now.md) | nodes run errands for whichever cluster's file is now at their path | other promise | `system/test_partial_knowledge.py` | fixed |

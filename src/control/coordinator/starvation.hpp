@@ -21,8 +21,8 @@ class Starvation {
   struct Node {
     std::uint64_t incarnation = 0;
     double stepped_s = 0;  // as last reported
-    double tried_s = 0;     // of each thread's stepping, since its return
-    double pace = 1;        // against the median, when it was found starved
+    double tried_s = 0;    // of each thread's stepping, since its return
+    double pace = 1;       // against the median, when it was found starved
     std::optional<Duration> until;
     Duration hold{};  // the last
   };
