@@ -490,3 +490,27 @@ def packed_as_by_nco(data, attribute, mark):
             )
             stored.renameAttribute("mark", attribute)
     return path
+
+
+def weather(**surface):
+    """Calm air over flat ground. Each of `surface` is a value and its attributes."""
+    data = box(levels=("lev", [1e5, 85000, 50000], {"units": "Pa"}), u=0.0, v=0.0)
+    for name, (value, attributes) in ({"sp": (1e5, {"units": "Pa"})} | surface).items():
+        data[name] = ("time", "lat", "lon"), np.full(data.u[:, 0].shape, value), attributes
+    return data
+
+
+def mass_left(data, release, parameters=None, runtime="1h", step="10min"):
+    """Of that release, under the physics "atmosphere"."""
+    job = {
+        "field": {"files": [save(data)], "surface_pressure": "sp", "top_and_bottom": "reflect"},
+        "time": {"runtime": runtime, "step": step},
+        "release": [release],
+        "physics": {"name": "atmosphere", "parameters": parameters or {}},
+    }
+    command = [PROGRAM, "reference", text_file(tomli_w.dumps(job), ".toml"), "--fast", "-o", out := new(".nc")]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=150)
+    if done.returncode == 2:
+        raise Refused(" ".join(done.stderr.replace(f"{HOME}/", "").split()))
+    done.check_returncode()
+    return xr.load_dataset(out, decode_times=False).mass.isel(obs=-1).sum().item()
