@@ -56,6 +56,17 @@ The deposit in 12 hours, at 3 cm/s with a mixing time of 3,000 s:
 The second forgets that a depleted particle is likely to stay low. The third forgot diffusion, even at 0.1 m²/s. With the default mixing time and 1 cm/s, steps of 30 s to 2 h now agree within 1%, where the longest deposited half.
 With no layer, pieces of a minute give the same within 3%.
 
+A layer that diffusion renews within a step needs those pieces too (probe-03). This is the deposit in 6 hours with steps of 1 h, over that with steps of 30 s, at 10 m²/s:
+
+| Depth | 1 cm/s, mixing time 600 s: before | Now | 3 cm/s, 3,000 s: before | Now |
+|---|---|---|---|---|
+| 25 m | 0.74 | 1.00 | 0.51 | 0.99 |
+| 35 m | 0.79 | 0.99 | 0.57 | 0.96 |
+| 100 m | 0.96 | 0.98 | 0.83 | 0.90 |
+| 400 m | 1.01 | 1.00 | 0.95 | 0.95 |
+
+Over depths of 25 to 600 m and 0.1 to 10 m²/s, the first setting is now within 6%, and the second within 11%. What is left comes with slow mixing, and pieces do not change it.
+
 ## What still needs short steps
 
 These converge as the step shrinks, and are of first order in it.

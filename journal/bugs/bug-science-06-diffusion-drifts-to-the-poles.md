@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_well_mixed.py::test_on_the_sphere`
+- Test: `tests/system/test_well_mixed_columns.py::test_on_the_sphere`
 - Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** Calm, well-mixed air had 22% too much at 82° after 30 days, with K = 5e4 m2/s.

@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_well_mixed.py::test_over_random_mountains`
+- Test: `tests/system/test_well_mixed_columns.py::test_over_random_mountains`
 - Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** After a week, the lowest 500 m held 0.10 of its air in valleys, and 2.8 over ridges.

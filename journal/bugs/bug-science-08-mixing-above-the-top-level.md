@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_well_mixed.py::test_under_a_low_top_level`
+- Test: `tests/system/test_well_mixed_columns.py::test_under_a_low_top_level`
 - Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** With winds up to 400 hPa, the top two of eight layers held 1.6 and 1.5 of their air.

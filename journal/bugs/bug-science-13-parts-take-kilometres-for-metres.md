@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_well_mixed.py::test_a_users_physics_cannot_take_kilometres_for_metres`
+- Test: `tests/system/test_well_mixed_columns.py::test_a_users_physics_cannot_take_kilometres_for_metres`
 - Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** On levels in km, diffusion was a thousand times too wide. A `blh` in km turned the boundary layer off.

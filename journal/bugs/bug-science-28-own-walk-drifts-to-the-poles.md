@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_well_mixed.py::test_a_users_own_walk_on_the_sphere`
+- Test: `tests/system/test_well_mixed_columns.py::test_a_users_own_walk_on_the_sphere`
 - Found by: a developer, following a lead of the review of science-06
 
 **How it showed.** Well-mixed air that took 20 jumps of 900 km with `p.move` had 2.5 times its share beyond 72°. Short jumps with `Field::moved` did the like. The tutorial writes its diffusion so.

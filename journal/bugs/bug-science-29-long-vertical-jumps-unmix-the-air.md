@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_well_mixed.py::test_long_vertical_jumps`
+- Test: `tests/system/test_well_mixed_columns.py::test_long_vertical_jumps`
 - Found by: a developer, following a lead of the review of science-08
 
 **How it showed.** After two jumps of 4 km, the top tenth of the air had 25% too many particles. A jump of 3 km spread by 3.4.

@@ -2,7 +2,7 @@
 
 - Class: other promise
 - State: fixed
-- Test: `tests/system/test_well_mixed.py::test_metres_may_say_that_they_are_above_the_ground`
+- Test: `tests/system/test_well_mixed_columns.py::test_metres_may_say_that_they_are_above_the_ground`
 - Found by: an independent tester of the fixes to meshes
 
 **How it showed.** A physics that used `tw.atmosphere` failed on heights in "m (AGL)", "m a.g.l", "m_agl" or "m above surface", and on levels in "m asl". 0.4.0 traced them rightly.

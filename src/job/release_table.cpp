@@ -56,7 +56,11 @@ class Rows {
 
   // The only column that may lack a heading is the first, if it numbers the rows as a data frame's does.
   bool next() {
-    if (!table.next_row()) return false;
+    if (!table.next_row()) {
+      check_heading_total();
+      if (const auto line = totals_.summary_at_the_top()) table.refuse(*line, Totals::refusal_at_the_top);
+      return false;
+    }
     for (std::size_t column = 0; column < table.names().size(); ++column) {
       if (table.is_used(column) || table.cell(column).empty()) continue;
       if (const std::string& heading = table.names()[column]; !heading.empty()) {
@@ -96,12 +100,28 @@ class Rows {
   Table table;
 
  private:
+  // The last row so far that is called a total, and the mass of those after it.
+  struct HeadingTotal {
+    std::uint32_t line;
+    double mass, below;
+  };
+
+  static bool is_sum(double mass, double sum) { return std::abs(mass - sum) <= 0.01 * mass; }
+  void check_heading_total() const {
+    if (heading_total_ && is_sum(heading_total_->mass, heading_total_->below))
+      table.refuse(heading_total_->line, Totals::refusal_at_the_top);
+  }
+
   // Its place may be filled in by hand, and its mass still be the sum.
   bool is_summary() {
     const double mass = has("mass") ? number("mass") : 0, before = std::exchange(mass_, mass_ + mass);
-    if (has("name") && mass > 0 && std::abs(mass - before) <= 0.01 * mass &&
-        Totals::names_only_a_summary(cell("name")))
-      return true;
+    if (has("name") && mass > 0 && Totals::names_only_a_summary(cell("name"))) {
+      if (is_sum(mass, before)) return true;
+      check_heading_total();
+      heading_total_ = HeadingTotal{table.line(), mass, 0};
+    } else if (heading_total_) {
+      heading_total_->below += mass;
+    }
     const char* vertical = has("z") ? "z" : has("height") ? "height" : nullptr;
     return totals_.judge({number("x"), number("y"), vertical ? number(vertical) : 0}, &table) !=
            Totals::Row::seed;
@@ -134,6 +154,7 @@ class Rows {
   std::map<std::string, std::size_t> columns_;  // by role
   double row_number_ = -1;
   Totals totals_;
+  std::optional<HeadingTotal> heading_total_;
   double mass_ = 0;  // of the rows so far
 };
 

@@ -263,7 +263,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     const auto refuse_summary = [&](std::uint32_t line) {
       table.refuse(line,
                    "this row holds the totals or the means of those above it; remove it, or if it is a "
-                   "seed, put it first");
+                   "seed, put it first, and call it no total");
     };
     std::optional<std::uint32_t> suspect;  // the line of a seed that must be repeated
     int repeats_owed = 0;                  // two, since a grand total repeats a subtotal
@@ -319,6 +319,8 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
       }
     }
     if (suspect) refuse_summary(*suspect);
+    if (const auto line = totals.summary_at_the_top(); line && (dropped.empty() || dropped[0] != 0))
+      table.refuse(*line, Totals::refusal_at_the_top);
     unused.finish([&](double seconds) {
       return std::ranges::all_of(known.texts(), [&](const std::string& text) {
         const std::optional<field::Date> date = field::parse_typed_date(in_iso_order(text));

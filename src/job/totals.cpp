@@ -65,6 +65,32 @@ void Totals::note_labels(const Table& table) {
   of_seeds_.merge(labels_of(&table, mean_words));
 }
 
+// Among seeds, which have no names, a "mean" may well be the centre round which the others were drawn.
+void Totals::note_top_label(const Table& table) {
+  if (rows_ == 0) {
+    top_line_ = table.line();
+    of_the_top_ = labels_of(&table, sum_words);
+    if (names_) of_the_top_.merge(labels_of(&table, mean_words));
+  }
+  std::erase_if(of_the_top_, [&](const Label& label) {
+    const auto& [column, word, cell] = label;
+    return cell.empty() || (rows_ > 0 && table.cell(column) == cell);
+  });
+}
+
+std::optional<std::uint32_t> Totals::summary_at_the_top() const {
+  if (rows_ < 3 || (!varies_[0] && !varies_[1])) return {};
+  const auto holds = [&](std::span<const std::string_view> words, double divisor) {
+    const auto fits = [&](int a) {
+      return std::abs(first_[a] - (sums_[a] - first_[a]) / divisor) <= rounding;
+    };
+    return fits(0) && fits(1) && std::ranges::any_of(of_the_top_, [&](const Label& label) {
+             return std::ranges::count(words, std::get<1>(label)) > 0;
+           });
+  };
+  return holds(sum_words, 1) || holds(mean_words, rows_ - 1) ? std::optional(top_line_) : std::nullopt;
+}
+
 Totals::Row Totals::judge(const field::Vec& place, const Table* table) {
   // A repeated place is its own mean, so at one mast only the heights can tell.
   const auto has_sums_over = [&](double divisor) {
@@ -80,6 +106,7 @@ Totals::Row Totals::judge(const field::Vec& place, const Table* table) {
   if (has_sums_over(rows_) && has_new_label(mean_words)) return Row::summary;
   const bool is_suspect = has_sums_over(1) && rows_ >= unlabelled_rows_min && (is_far(0) || is_far(1));
   if (table && rows_ < labels_noted_max) note_labels(*table);
+  if (table) note_top_label(*table);
   for (int a = 0; a < 3; ++a) {
     if (rows_ == 0) first_[a] = place[a];
     varies_[a] = varies_[a] || place[a] != first_[a];

@@ -1,9 +1,12 @@
 """Tables of releases and samples are judged as seed files are, and a wind's own words are heard."""
 
+from pathlib import Path
+
 import numpy as np
 import pandas as pd
 import pytest
 import tidewright as tw
+from harness import tidewright
 from test_honest_maps import GRID, START, STILL, air, in_a_folder, trace
 
 __all__ = ["in_a_folder"]
@@ -31,6 +34,37 @@ def sampled(table, **keys):
 def test_a_summary_is_no_release(row):
     with pytest.raises(tw.BadInput, match="totals or the means"):
         released(with_row(*row))
+
+
+def with_top_row(*cells):
+    return with_row(*cells).iloc[[2, 0, 1]]
+
+
+@pytest.mark.parametrize("row", [("Total", 11, 3, 20, 3), ("Mean", 5.5, 1.5, 10, 1.5), ("Grand total", 5, 0, 0, 3)])
+def test_nor_is_one_at_the_top(row):
+    with pytest.raises(tw.BadInput, match="means of those below"):
+        released(with_top_row(*row))
+
+
+def test_nor_is_that_a_station_or_a_seed():
+    table = with_top_row("Total", 11, 3, 20, 3)
+    with pytest.raises(tw.BadInput, match="means of those below"):
+        sampled(table)
+    table[["name", "lon", "lat"]].assign(z=9e4).to_csv("seeds.csv", index=False)
+    air().to_netcdf("air.nc")
+    Path("job.toml").write_text(
+        'field = { files = ["air.nc"], wind = ["u", "v"] }\n'
+        'time = { runtime = "1h", step = "1h" }\n'
+        'physics = { name = "rk4" }\n'
+        'particles = { file = "seeds.csv" }\n'
+    )
+    assert "means of those below" in tidewright("reference", "job.toml", expect=2).stderr
+
+
+@pytest.mark.parametrize("row", [("Total refinery", 11, 3, 20, 3), ("forge", 11, 3, 20, 3), ("Total", 7, 3, 20, 4)])
+def test_a_place_at_the_top_may_resemble_one(row):
+    assert released(with_top_row(*row)).mass.isel(obs=0).sum() == 3 + row[-1]
+    assert sampled(with_top_row(*row)).sizes["sample"] == 6
 
 
 def test_nor_is_it_a_station():
@@ -103,7 +137,13 @@ def drifted(ds, **field):
         ({"long_name": "daily mean wind"}, True),
         ({"long_name": "Time-averaged wind"}, True),
         ({"comment": "24-hour average"}, True),
+        ({"long_name": "24hr mean wind"}, True),
+        ({"long_name": "mean daily wind"}, True),
+        ({"long_name": "wind, averaged over 24 hours"}, True),
+        ({"long_name": "ensemble mean of the mean zonal wind of each day"}, True),
         ({"long_name": "ensemble mean wind"}, False),
+        ({"long_name": "daily wind above mean sea level, averaged over all members"}, False),
+        ({"long_name": "depth-averaged wind, once a day"}, False),
         ({"long_name": "wind, for the daily mean", "cell_methods": "time: point"}, False),
     ],
 )

@@ -117,6 +117,9 @@ def test_no_step_passes_over_an_hour_of_convection(tmp_path):
         ({"boundary_layer_height": 600, "vertical_diffusivity": 2, "dry_velocity": 0.05}, 600),
         ({"boundary_layer_height": 600, "density": 2500, "diameter": 16e-6}, 600),
         ({"vertical_diffusivity": 10}, 1000),
+        ({"vertical_diffusivity": 10, "boundary_layer_height": 25}, 1000),
+        ({"vertical_diffusivity": 10, "boundary_layer_height": 35}, 1000),
+        ({"vertical_diffusivity": 1, "boundary_layer_height": 60}, 300),
     ],
 )
 def test_dry_deposition_does_not_depend_on_the_step(tmp_path, mixing, top):

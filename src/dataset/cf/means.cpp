@@ -42,16 +42,32 @@ bool is_mean(const Variable& variable, const Array& dates) {
                      });
 }
 
-// The attribute that calls it a mean over time, as "daily mean" does and "zonal mean" does not. Empty if none
-// does, or if its cell_methods speak of time themselves.
+// A word for a mean and one for a time, in any order. A mean over something else, as a "zonal mean", is none.
+bool speaks_of_a_mean_over_time(const std::string& words) {
+  static const std::string
+      mean = "(means?|averages?|averaged|averaging|avg|ave)",
+      time = R"((time|temporal|temporally|daily|pentad|seasonal|annual|annually|\d+-?(h|d|mins?))"
+             R"(|\d*-?(minute|hour|hr|day|week|month|year)(s|ly)?))",
+      other =
+          "(ensemble|ens|member|model|zonal|meridional|vertical|depth|layer|level|column|area|spatial|"
+          "horizontal|global|grid|gridbox|box|cell|tile|lagrangian|eulerian|reynolds)(s|ly)?";
+  static const std::regex any_mean(" " + mean + " "), any_time(" " + time + " "),
+      over_time(" " + time + " " + mean + " "),
+      over_other(" ((" + other + "|no|not)( weighted)? " + mean + "|mean sea|" + mean +
+                 R"( (over|of|across|in) ((the|all|each|a|\d+) )*)" + other +
+                 "(?! wind| velocity| current))(?= )");
+  const std::string rest = std::regex_replace(words, over_other, "");
+  return std::regex_search(words, over_time) ||
+         (std::regex_search(rest, any_mean) && std::regex_search(rest, any_time));
+}
+
+// The attribute that calls it a mean over time. Empty if none does, or if its cell_methods speak of time
+// themselves.
 std::string attribute_calling_it_a_mean(const Array& array, const Array& dates) {
-  static const std::regex phrase(
-      R"( (time|temporal|temporally|\d*-?(hour|hourly|day|daily)|\d+-?[hd]|pentad|weekly|month|monthly|seasonal|annual|yearly) )"
-      R"((mean|means|average|averages|averaged|avg) | (mean|average|averaged) (over|in) (the |each |a |one )?(time|hour|day|month|year) )");
   if (has_any_of(boost::erase_all_copy(array.text("cell_methods"), " "), {"time:", dates.name + ":"}))
     return {};
   for (const char* attribute : descriptions)
-    if (std::regex_search(words_of(array.text(attribute).substr(0, 1024)), phrase)) return attribute;
+    if (speaks_of_a_mean_over_time(words_of(array.text(attribute).substr(0, 1024)))) return attribute;
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "dataset/cf/surface_flux.hpp"
 
 #include <boost/algorithm/string.hpp>
+#include <regex>
 
 #include "dataset/cf/means.hpp"
 #include "dataset/cf/producers.hpp"
@@ -56,11 +57,23 @@ std::optional<bool> sign_of_heat(const Variable& variable) {
   return is_upward;
 }
 
-// WRF's RAINNC is a "total grid scale precipitation", so a word for a part overrules one for the whole.
+// As in CAM's "Total (convective and large-scale) precipitation", or "rain, including showers".
+bool names_both_parts(const std::string& words) {
+  static const std::string convective = "(convective|cumulus|showers?)",
+                           other = "((large|grid) ?scale|stratiform|resolved|non ?convective)",
+                           joined = "( precipitation| precip| rain| rainfall)? ?(and|plus|[+&]) ?";
+  static const std::regex both(convective + joined + other + "|" + other + joined + convective +
+                               "| (including|includes|incl) (the )?" + convective);
+  return std::regex_search(words.substr(0, 1024), both) &&
+         !has_any_of(words, {" minus ", " without ", " excluding ", " not ", " removed ", " subtracted "});
+}
+
+// WRF's RAINNC is a "total grid scale precipitation", so a word for one part overrules one for the whole.
 bool is_all_rain(const Array& array) {
   const std::string standard_name = array.text("standard_name");
   const std::string words = words_of(array.name + " " + standard_name + " " + array.text("long_name") + " " +
                                      array.text("description"));
+  if (names_both_parts(words)) return true;
   if (has_any_of(words, {"convective", "cumulus", "shower", "scale", "stratiform", "resolved"})) return false;
   return has_any_of(words, {" total precip", " total rain"}) ||
          is_any_of(standard_name, {"precipitation_flux", "precipitation_amount", "lwe_precipitation_rate",

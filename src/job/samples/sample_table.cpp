@@ -95,6 +95,9 @@ class Reader {
           samples_.kernels.push_back(row.is_column() ? number(column, -kernel_max, kernel_max) : 1);
       }
     }
+    if (const auto line = totals.summary_at_the_top();
+        line && !samples_.rows.empty() && !samples_.rows[0].is_dropped)
+      table_.refuse(*line, Totals::refusal_at_the_top);
     unused.finish([&](double seconds) {
       return std::ranges::all_of(samples_.rows,
                                  [&](const Row& row) { return std::fmod(row.time, seconds) == 0; });

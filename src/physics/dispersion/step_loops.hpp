@@ -20,7 +20,9 @@ class Step : Reader {
       // The wind may have carried it under the ground.
       set(lanes_, height_, [&](auto i) { return magnitude(get(height_, i)); });
     }
-    const LaneMask more = weather_.next_piece(settings_, lanes_, diffusing_to_the_ground());
+    const LaneMask brief = diffusing_to_the_ground();
+    weather_.plan_piece(settings_, lanes_, brief);
+    const LaneMask more = weather_.begin_piece(lanes_);
     if (settings_.settles()) find_speeds();
     if (settings_.rain.exists()) find_scavenging();
     if (settings_.depth.exists()) settings_.is_turbulent() ? mix() : find_simple_layer();
@@ -43,13 +45,20 @@ class Step : Reader {
     set(lanes, parcels_.position[2], [&](auto i) { return get(zs, i); });
   }
 
-  // With no boundary layer, diffusion alone refills the surface layer, so the two must take turns often.
-  LaneMask diffusing_to_the_ground() const {
+  // The ground takes from the surface layer, or from a simple boundary layer that is deeper. Where diffusion
+  // renews much of that air within a step, the two must take turns often.
+  LaneMask diffusing_to_the_ground() {
     const double diffusivity = settings_.diffusion.vertical;
-    if (settings_.depth.exists() || !settings_.dry_velocity.exists() || diffusivity == 0) return 0;
+    if (settings_.is_turbulent() || !settings_.dry_velocity.exists() || diffusivity == 0) return 0;
+    alignas(64) Values depth{};
+    if (settings_.depth.exists()) {
+      weather_.plan_piece(settings_, lanes_, 0);
+      read_input(settings_.depth, lanes_, depth);
+    }
     return among(lanes_, [&](auto i) {
-      const Doubles reach = 4 * square_root(2 * diffusivity * magnitude(get(parcels_.dt, i)));
-      return get(height_, i) < surface_layer + reach;
+      const Doubles jump = square_root(2 * diffusivity * magnitude(get(parcels_.dt, i)));
+      const Doubles top = get(depth, i) > surface_layer ? get(depth, i) : all_of(surface_layer);
+      return (top <= surface_layer + 2 * jump) & (get(height_, i) < top + 4 * jump);
     });
   }
 
@@ -280,13 +289,16 @@ class Step : Reader {
     find_dry_velocities(low | mixed_, velocity);
     set(low, uptake, [&](auto i) { return get(velocity, i) * get(seconds_low_, i); });
     set(mixed_, uptake, [&](auto i) {
-      const Doubles whole = magnitude(safe(mixed_, weather_.pieces(), i));
+      // BoundaryLayer mixes once in the whole step, so a piece takes its share of that step's loss.
+      const Doubles whole = magnitude(safe(mixed_, parcels_.dt, i));
+      const Doubles piece = magnitude(safe(mixed_, weather_.pieces(), i));
       const Doubles mixings =
           clamped(whole / std::max(settings_.mixing_time, 1e-9), all_of(1e-9), all_of(1e9));
       const Doubles unmixed = safe(mixed_, velocity, i) * whole / surface_layer;
       const Doubles spread = settings_.diffusion.vertical * whole / (surface_layer * surface_layer);
-      return surface_layer * mixed_loss(unmixed, with_diffusion(mixings, unmixed, spread),
-                                        safe(mixed_, low_share_, i), safe(mixed_, seconds_low_, i) / whole);
+      return surface_layer * (piece / whole) *
+             mixed_loss(unmixed, with_diffusion(mixings, unmixed, spread), safe(mixed_, low_share_, i),
+                        safe(mixed_, seconds_low_, i) / piece);
     });
     each_with(lanes_, [&](auto i) {
       const Doubles settled = get(sunk_, i) > 0 ? get(sunk_, i) : Doubles{};

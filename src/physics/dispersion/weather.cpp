@@ -121,12 +121,11 @@ double Weather::seconds_to_snapshot(const Dispersion& settings, double time, boo
   return nearest;
 }
 
-LaneMask Weather::next_piece(const Dispersion& settings, LaneMask lanes, LaneMask brief) {
-  LaneMask more = 0;
+void Weather::plan_piece(const Dispersion& settings, LaneMask lanes, LaneMask brief) {
   std::pair<double, bool> last = {NAN, true};  // most lanes share their beginning and direction
   double to_snapshot = 0;
   each_lane(lanes, [&](int i) {
-    double& left = seconds_left_[i];
+    const double left = seconds_left_[i];
     const double dt = parcels_.dt[i], begin = parcels_.time[i] - std::copysign(left, dt);
     if (const std::pair own = {begin, dt > 0}; std::exchange(last, own) != own)
       to_snapshot = seconds_to_snapshot(settings, begin, dt > 0);
@@ -136,8 +135,14 @@ LaneMask Weather::next_piece(const Dispersion& settings, LaneMask lanes, LaneMas
     const double seconds = longest > 0 && longest < left - slack ? longest : left;
     pieces_[i] = std::copysign(seconds, dt);
     middles_[i] = parcels_.time[i] - std::copysign(left - seconds / 2, dt);
-    left -= seconds;
-    more |= LaneMask{left > 0} << i;
+  });
+}
+
+LaneMask Weather::begin_piece(LaneMask lanes) {
+  LaneMask more = 0;
+  each_lane(lanes, [&](int i) {
+    seconds_left_[i] -= std::abs(pieces_[i]);
+    more |= LaneMask{seconds_left_[i] > 0} << i;
   });
   return more;
 }

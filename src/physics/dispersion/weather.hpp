@@ -25,8 +25,9 @@ class Weather {
   LaneMask surely_above(LaneMask lanes, const Lanes<double>& heights) const;
 
   // A step is taken in pieces, in the order of its time. None holds a snapshot of any input, and those of the
-  // `brief` lanes are short. This begins each lane's next piece, and returns the lanes that have another.
-  LaneMask next_piece(const Dispersion& settings, LaneMask lanes, LaneMask brief);
+  // `brief` lanes are short. Inputs are read in the planned piece, which may be planned anew until it begins.
+  void plan_piece(const Dispersion& settings, LaneMask lanes, LaneMask brief);
+  LaneMask begin_piece(LaneMask lanes);                    // returns those that have another
   const Lanes<double>& pieces() const { return pieces_; }  // seconds, with the step's sign
   void diffuse(LaneMask lanes, const Diffusion& diffusion) const;
 
