@@ -171,6 +171,14 @@ std::size_t end_of_unquoted(std::string_view text, std::size_t first, Author aut
   return first + (is_one_word ? std::min(line.find_first_of(ends_of_urls), line.size()) : line.size());
 }
 
+// The sign after which a URL is hidden, counted from the end of its "://". `npos` if there is none.
+std::size_t sign_to_cut_at(std::string_view whole) {
+  const std::string url(whole.substr(whole.find("://") + 3));
+  if (has_secret_parameter(Url(whole))) return url.find_first_of("?#;");
+  // In a bucket, "?" and "=" may be a wildcard and part of a name.
+  return is_in_bucket(whole) ? url.npos : sign_before_hidden(url);
+}
+
 std::string hide_secrets(std::string text, Author author) {
   std::size_t quote = text.npos;  // braces may hold several URLs before it
   for (std::size_t at = text.find("://"); at != text.npos; at = text.find("://", at + 1)) {
@@ -183,12 +191,16 @@ std::string hide_secrets(std::string text, Author author) {
     const std::string_view whole = std::string_view(text).substr(first, end - first);
     const Url parts(whole);
     std::string url = text.substr(start, end - start);
-    // In a bucket, "?" and "=" may be a wildcard and part of a name.
-    std::size_t query = has_secret_parameter(parts) ? url.find_first_of("?#;")
-                        : is_in_bucket(whole)       ? url.npos
-                                                    : sign_before_hidden(url);
+    // The words after a URL can only add to what is hidden of its first word.
+    const std::size_t in_word =
+        sign_to_cut_at(is_quoted ? whole : whole.substr(0, whole.find_first_of(ends_of_urls)));
     const bool is_doubted = author == Author::user && !is_in_bucket(whole) && !parts.host.empty();
-    if (is_doubted) query = std::min(query, url.find('#'));
+    std::size_t query = std::min({in_word, sign_to_cut_at(whole), is_doubted ? url.find('#') : url.npos});
+    // A later URL goes whole, if half of it might no longer show that it holds a secret.
+    if (const std::size_t later = url.find("://"); author == Author::user && later < query) {
+      const bool cuts_more = query < in_word && !url.substr(query + 1).starts_with("...");
+      if (cuts_more || url.find('@', query) != url.npos) query = later + 2;
+    }
     if (query != url.npos)
       url.replace(query + 1, url.find_last_not_of(is_quoted ? "" : ":;,'])") - query, "...");
     // The first "@" may be that of a mail address, and the password may go on past the seeming host.

@@ -115,3 +115,13 @@ def test_a_secret_in_a_rare_form_of_url_is_hidden(cluster, tmp_path, name):
     job = cluster.trace(write_job(tmp_path, particles={"count": 5}), "--set", f"name={json.dumps(name)}")
     cluster("export", job, "-o", tmp_path / "out.nc")
     assert "madeup" not in str(tw.open_dataset(tmp_path / "out.nc").attrs)
+
+
+def test_a_token_that_more_words_follow_is_hidden(cluster, tmp_path):
+    url = "https://127.0.0.1/get?madeup"
+    code = f"// From {url}0123456789abcdef0123456789 [1]" + CPP
+    name = json.dumps(f"See {url}KEY9 for more.")
+    job = cluster.trace(write_job(tmp_path, code=code, particles={"count": 5}), "--set", f"name={name}")
+    cluster("export", job, "-o", tmp_path / "out.nc")
+    attributes = tw.open_dataset(tmp_path / "out.nc").attrs
+    assert attributes["title"] == "See https://127.0.0.1/get?..." and "madeup" not in str(attributes)

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "platform/url.hpp"
+
 namespace tidewright::job {
 namespace {
 
@@ -32,6 +34,30 @@ TEST(Urls, WhateverCanBeReadAsASecretIsNotStored) {
       const std::string stored = stored_name(name);
       EXPECT_EQ(stored.find("SECRET"), stored.npos) << name << " gave " << stored;
       EXPECT_EQ(stored_name(stored), stored);
+    }
+  }
+}
+
+// without_secrets() is the rule by which 0.17.0 stored texts.
+TEST(Urls, NoWordsAroundAUrlBringItsSecretBack) {
+  for (const std::string url :
+       {"https://host.org/get?SECRET", "https://host.org/get?SECRET#top", "https://host.org?SECRET",
+        "https://host.org/get?SECRET0123456789abcdef.x", "https://host.org/a.nc?k=SECRET",
+        "https://host.org/a.nc;k=SECRET", "https://host.org/a.nc#k=SECRET", "https://host.org/a?eyJSECRET.x",
+        "https://me:SECRET@host.org/a", "https://SECRET@host.org", "https://me:a/SECRET@host.org/a",
+        "https://me:SECRET#x@host.org/a", "https://me:SECRET?x@host.org/a", "https://me:SECRET;x@host.org/a",
+        "https://me@lab.org:12/SECRET@host.org/a", "ftp://me:SECRET@host.org/a", "s3://id:SECRET@lab/a",
+        "s3://lab/a.nc?X-Amz-Signature=SECRET"}) {
+    for (const char* before : {"", "See ", "// (", "name = 'from ", "\"", "https://other.org/a and ",
+                               "https://other.org, ", "s3://lab/a and ", "\"{https://other.org/a,"}) {
+      for (const char* after : {"", " for more.", " [1]", " and/or *", " {a}", " or not?", " #3.", " (k=1)",
+                                " or me@home.org", " and https://other.org/a.nc", " again.'", "\" too."}) {
+        const std::string name = before + url + after, stored = stored_name(name);
+        const bool was_hidden = platform::without_secrets(name).find("SECRET") == name.npos;
+        EXPECT_TRUE(was_hidden || std::string_view(before).starts_with('"')) << name;
+        EXPECT_TRUE(!was_hidden || stored.find("SECRET") == stored.npos) << name << " gave " << stored;
+        EXPECT_EQ(stored_name(stored), stored);
+      }
     }
   }
 }
