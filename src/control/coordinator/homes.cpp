@@ -19,6 +19,7 @@ constexpr Duration passing_slowness = 2s, passing_lateness = 5s;
 // Of a starved home: how far it is behind, and what is left. It often catches up, and a move holds its pool
 // up for seconds.
 constexpr std::uint32_t legs_behind_for_a_move = 12, legs_worth_a_move = 6;
+constexpr Duration stillness_before_a_recall = 10s;
 
 // The nodes of a zone fail together, but are found absent one after another. These are the present ones that
 // have not been heard since one of their zone fell silent, unless that is most of the cluster.
@@ -404,12 +405,37 @@ void Homes::recall_to_hole(std::uint32_t index, const Catalog& catalog, const Ce
   const Duration grace = repair_grace + census.pace.slack;
   if (census.now - *shard.holed_at < grace) return;
   has_holes_ = true;
-  if (census.now - shard.recalled_at < grace || shard.ordered) return;
+  if (census.now - shard.recalled_at >= grace) recall(index, outline_.legs(), catalog, census, seeds, orders);
+}
+
+// A shard that has lost its last legs shows no hole until it stores another. The sums' leg limit may forbid
+// that, while their recount waits for the lost legs. Each recall fetches seeds, so the intervals double.
+void Homes::recall_hindmost(Duration still, const Catalog& catalog, const Census& census,
+                            const SeedSource& seeds, OrdersByNode& orders) {
+  if (still < stillness_before_a_recall + census.pace.slack || catalog.is_done()) return;
+  std::vector<std::uint32_t> hindmost(outline_.field.members, outline_.legs());
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    std::uint32_t& leg = hindmost[outline_.member_of_shard(index)];
+    leg = std::min(leg, catalog.cover(index).first_missing);
+  }
+  const std::vector<std::uint32_t> round_ends = ends_of_rounds(catalog);
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    const std::uint32_t member = outline_.member_of_shard(index), leg = catalog.cover(index).first_missing;
+    const std::uint32_t end_leg = index < outline_.particle_shards() ? round_ends[member] : outline_.legs();
+    if (leg == hindmost[member] && leg < end_leg && census.now - shards_[index].recalled_at >= still / 2)
+      recall(index, end_leg, catalog, census, seeds, orders);
+  }
+}
+
+void Homes::recall(std::uint32_t index, std::uint32_t end_leg, const Catalog& catalog, const Census& census,
+                   const SeedSource& seeds, OrdersByNode& orders) {
+  const Shard& shard = shards_[index];
   const auto home = std::ranges::find_if(shard.homes, [&](NodeId node) { return census.view.alive(node); });
-  if (home == shard.homes.end()) return;
+  if (shard.ordered || home == shard.homes.end()) return;
   if (auto order = order_for(index, catalog, census, seeds)) {
+    order->end_leg = std::min(order->end_leg, end_leg);
     orders[*home].trace.push_back(std::move(*order));
-    shard.recalled_at = census.now;
+    shards_.edit(index).recalled_at = census.now;
   }
 }
 

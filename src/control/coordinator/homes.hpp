@@ -33,6 +33,10 @@ class Homes {
   // A move loses the leg in hand, so a home is left alone until it has been slow for as long as a leg took
   // by then. Otherwise slowness that wanders from node to node would throw away every leg.
   void set_leg_time(Duration leg_time) { leg_time_ = leg_time; }
+  // After the sums of a job have waited long for a shard, asks its home whether it has passed the leg that
+  // the catalog lacks. `still` is the time for which nothing of the job has moved.
+  void recall_hindmost(Duration still, const Catalog& catalog, const Census& census, const SeedSource& seeds,
+                       OrdersByNode& orders);
   // The orders must leave in the next pulse. Returns the number of shards given a home.
   std::size_t reconcile(const Catalog& catalog, const Census& census, const placement::Pools& pools,
                         const SeedSource& seeds, OrdersByNode& orders);
@@ -74,6 +78,8 @@ class Homes {
                            OrdersByNode& orders);
   void recall_to_hole(std::uint32_t index, const Catalog& catalog, const Census& census,
                       const SeedSource& seeds, OrdersByNode& orders);
+  void recall(std::uint32_t index, std::uint32_t end_leg, const Catalog& catalog, const Census& census,
+              const SeedSource& seeds, OrdersByNode& orders);
   std::vector<bool> members_that_wait(const Catalog& catalog) const;
   std::vector<bool> members_whose_sums_wait(const Catalog& catalog) const;
   std::vector<std::uint32_t> ends_of_rounds(const Catalog& catalog) const;

@@ -320,6 +320,7 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   }
   rolls_.note_homes_placed(census.view);
   if (outline_.plan.sum_parts == 0 || unfit_.blocker(census.view).kind == Blocker::Kind::job) return;
+  homes_.recall_hindmost(headway_.still_for(), catalog_, census, seeds, orders);
   const auto pool_of = [&](std::uint32_t member) {
     const std::uint32_t pool = division_.pools(census.view).of_member(member);
     return Recounts::Survey::Pool{division_.survey_of(member), rolls_.is_calling(pool)};
