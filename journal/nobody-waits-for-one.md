@@ -10,3 +10,5 @@ And on 64 of those machines, with 16 nodes each: what are the last particles of 
 
 **The last questions,** written before the last cluster. On 102 machines, do the second reader and earlier moves of tiles gain anything? How do thirty days compare with 0.16.0's, three times in turn, and where does the time go now?
 On 1,027 nodes, is the tail gone once the coordinator is spared, and do ten jobs of four members take about as long as one of forty?
+On thirteen machines, how does `eighth` compare with 0.16.0, with and without the thief?
+The even job was slower there. Which change, if any, makes it so?
