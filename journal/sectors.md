@@ -51,6 +51,18 @@ All on 8 cores of a machine with a load of 30 to 160, and single runs unless mor
 
 The second program also had other changes, to homes. Whether the ten members' difference is noise, those or sectors was not found out.
 
+## On 1,027 real nodes
+
+Sixty-four machines of 8 cores had 16 nodes each, and three more had one. Each figure is one run of `bench/many/trial PROGRAM trace --hours 24 --map`, with every sample right and no step repeated.
+
+| | 0.16.0, on other machines | a81b3749 |
+|---|---|---|
+| One job of forty members | 17.6 s | 13.0 s |
+| Ten jobs of four | Unfinished at 102 s | **12.9 s,** on 86 to 88 nodes each |
+| The slowest `status`; every `delete` | | 0.2 s; under 1 s |
+
+The ratio is 1.0, where 1.5 had to be shown. 4,099 nodes have not been tried.
+
 ## What it costs, and what is left
 
 - A job may take up to 2 s of stepping that more nodes would have shortened, or 8 s if the guess was low. A dear one is widened after about 3 s. One that only waits, in its physics or for a slow store, is widened after 32 s.

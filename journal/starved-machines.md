@@ -1,5 +1,7 @@
 # A pool does without its starved machines, and steals from the late
 
+*Since 0.18.0 a full loop is no starvation, and the bound is a third: see [nobody-waits-for-one](nobody-waits-for-one.md).*
+
 **The problem.** On 102 rented machines a true member's threads [waited for half of the time](where-the-time-goes.md). Five days took 49 s, where 0.11.0 had taken 17 on other machines. Five or six machines had 60% of their time stolen, and took 400 to 670 ns for a step.
 Cuts gave them a sixth of the mean's steps, and that was not enough. Every window needs each owner's wind and its sparse particles, and a starved loop answers late however little it has to do. We had [deleted the rule that passed such machines over](closed-pools.md), since each change of it cut the whole job.
 

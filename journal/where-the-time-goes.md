@@ -80,7 +80,48 @@ Of a mean machine's 1,220 core-seconds in the thirty days, the workers used 293,
 
 **Why the last were last.** The last tenth took fewer steps than the mean, and needed 90 ns for one where the median needed 72, so they are slower machines. After them came 4 s in which stragglers waited for one machine's wind.
 
-## What stands in the way
+## The third table: 0.18.0
+
+[The changes, and the questions](nobody-waits-for-one.md), have a page of their own. These 102 machines were of the same kind, but their hosts were quiet: they took 30 core-seconds from a machine, for 137. The client had no clang.
+The program was a81b3749, with two switches left at their shipped values. Each run's four sampled trajectories were right, and no step was repeated.
+
+| `member --hours 720`, in turn | Seconds | The workers' ns a step | The limit |
+|---|---|---|---|
+| 0.16.0 | 98.0, 99.7, 103.7 | 55 | 48 s |
+| 0.18.0 | 90.1, 92.7, 96.5 | 45 | 40 s |
+
+**That is 1.08 times as fast, and misses the 1.3 that had to be shown.** It is 2.3 times the limit, which is again the workers' time on all cores. The aim was twice. The rest of this section is the run of 92.7 s.
+
+| Seconds | Half of the machines | 90% | The last |
+|---|---|---|---|
+| First step | 1.0 | 1.5 | 2.8 |
+| Half of its steps | 44.4 | 47.3 | 61.0 |
+| All its wind read | 91.4 | 91.8 | 91.8 |
+| All its steps | 91.8 | 91.8 | 92.2 |
+| All stored | 92.2 | 92.7 | 92.7 |
+
+On one ordinary machine a request for wind took 16 ms, and the slowest 1% over 110.
+
+| Percent of threads' time, until 90% had ended | Mean | Median machine | Most | 0.16.0's mean, in the run before |
+|---|---|---|---|---|
+| Stepping | 83.1 | 83.4 | 90.4 | 87.3 |
+| Sorting and sealing results | 8.4 | 8.2 | 22.1 | 8.1 |
+| Waiting for nodes that are behind | 5.5 | 5.4 | 9.4 | 0.8 |
+| Waiting for wind | 2.7 | 2.1 | 37.8 | 2.1 |
+| With no particles | 0.3 | 0.3 | 0.5 | 1.8 |
+| Waiting for storage or the network | 0 | 0 | 0 | 0 |
+
+Of a mean machine's 742 core-seconds, the workers used 321, the node 175, the tunnel 43 and the archive 10. The host took 31, and about 90 were idle. The rest is the kernel's own threads, which serve the tunnel. It sent 13 GB, and stored 6.8.
+**No machine was last by much,** since the bound on the lead makes all end together. The weakest took 61 s for half of its steps, and the others' waits for it stand in for a tail.
+
+### What stands in the way now
+
+1. **The processor is nearly full.** With no idle core at all the job would take about 80 s, which is twice the limit. So no change of coordination can give 1.3 on quiet hosts.
+2. **The node's own work is flat.** In a profile of a whole machine it has 26%, and its largest function is `memmove` with 4. No other has 1.5. The tunnel has about 9%, and goes by the 1,354 GB that machines send, of which results need 692.
+3. **Without clang, the user's loop is scalar.** It still has 12% of the machine, beside RK4's 19. In vectors it would have about 2.
+4. **A weak owner of sparse tiles holds the others back.** They waited 3.6 to 6.0% for nodes, where 0.16.0 waited 0.8 to 2.7 and benched up to six machines. Sparse particles move only with their tiles, and a tile's move reads a whole lead of snapshots again.
+
+## What stood in the way of 0.16.0
 
 1. **Processor time beside the steps.** The node and the tunnel use more than the workers do. With no waiting at all and nothing stolen, these 640 core-seconds would take 80 s. So 55 s needs less work for each record and byte, and not only better balance.
 2. **One event loop.** The mean loop is 46% busy, so a machine of half the speed is full. At nearly every moment some loop was over 80% busy, and the job's pace swung between 1 and 8 billion steps a second with it.

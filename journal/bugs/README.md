@@ -651,6 +651,11 @@ Worst class first. Each entry names its test in full.
 | [last-05](bug-last-05-a-word-for-soot-silences-carbon.md) | a word for soot silenced carbon | wrong answer | `system/test_flux_wording.py` | fixed |
 | [last-06](bug-last-06-a-files-sign-convention-is-ignored.md) | a file's sign convention was ignored | wrong answer | `system/test_flux_wording.py` | fixed |
 | [last-07](bug-last-07-a-sign-key-overrules-some-files.md) | a sign key overruled some of a wind's files | wrong answer | `system/test_dispersion_inputs.py` | fixed |
+| [probe-02](bug-probe-02-cams-total-rain-counts-twice.md) | CAM's total rain counts twice | wrong answer | `system/test_rain_meanings.py` | fixed |
+| [probe-03](bug-probe-03-deposition-under-a-shallow-layer-depends-on-the-step.md) | under a shallow layer, dry deposition depends on the step | wrong answer | `system/test_well_mixed.py` | fixed |
+| [probe-04](bug-probe-04-a-row-of-totals-at-the-top-is-a-release.md) | a row of totals at the top is a release | wrong answer | `system/test_tables_and_means.py` | fixed |
+| [probe-05](bug-probe-05-a-mean-in-other-words-is-half-a-day-out.md) | a mean in other words is half a day out | wrong answer | `system/test_tables_and_means.py` | fixed |
+| [slow-layer](bug-slow-layer-long-steps-deposit-too-little.md) | under a layer that mixes slowly, long steps deposit too little | wrong answer | `system/test_well_mixed.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
@@ -692,6 +697,7 @@ Worst class first. Each entry names its test in full.
 | [link-15](bug-link-15-a-secret-under-inputs.md) | a secret under `inputs` was stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [freight-03](bug-freight-03-some-passwords-and-tokens-are-still-stored.md) | some passwords and tokens are still stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [last-08](bug-last-08-secrets-in-rare-forms-of-url-are-stored.md) | secrets in three rare forms of URL are stored | security | `system/test_secrets_in_any_key.py` | fixed |
+| [probe-01](bug-probe-01-a-token-before-more-words-is-stored.md) | a token that more words follow is stored | security | `system/test_secrets_in_any_key.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -833,6 +839,7 @@ Worst class first. Each entry names its test in full.
 | [mirror-01](bug-mirror-01-a-copy-that-is-not-mounted-at-submit-is-never-read.md) | a sound copy that is not mounted during `submit` is never read | hang or crash | `system/test_wind_disks.py` | fixed |
 | [mirror-02](bug-mirror-02-a-sound-copy-on-a-node-that-was-away-is-never-read.md) | sound copies on nodes that come after `submit` are never read | hang or crash | `system/test_wind_disks.py` | fixed in part |
 | [last-02](bug-last-02-a-winds-own-disk-is-taken-for-a-clone.md) | a large wind's own disk is taken for a clone, and the job pauses for good | hang or crash | `system/test_wind_disks.py` | fixed in part |
+| [probe-06](bug-probe-06-a-map-waits-for-ever-for-a-shard-that-lost-all-its-legs.md) | a map waits for ever for a shard that has lost all its legs | hang or crash | `unit/control/recall_test.cpp` | fixed |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
@@ -1130,3 +1137,4 @@ Worst class first. Each entry names its test in full.
 | [vault-07](bug-vault-07-restore-floods-a-slow-link.md) | `restore` over 8 Mbit/s floods the link, and fails | other promise | none | fixed |
 | [last-04](bug-last-04-a-mean-of-daily-totals-is-refused.md) | a mean of daily totals was refused | other promise | `system/test_flux_wording.py` | fixed |
 | [wire-times](bug-wire-times-a-received-pace-overflows.md) | a received pace overflows a duration | other promise | `fuzz/running_nodes.cpp` | fixed |
+| [stray-tail](bug-stray-tail-particles-are-lost-with-no-fault.md) | on a crowded cluster, particles are lost with no fault | other promise | none | open |

@@ -275,3 +275,15 @@ def test_a_physics_cannot_find_its_nodes_library_path(start_cluster, tmp_path):
     step = 'p.state.x = getenv("LD_LIBRARY_PATH") != nullptr'
     job = write_mine(tmp_path, step, globals="#include <cstdlib>\nint unused")
     assert cluster.read(cluster.trace(job)) == Reference(write_mine(tmp_path, "p.state.x = 0")).csv
+
+
+def test_workers_yield_to_their_node(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    job = GatedJob(tmp_path)
+    job_id = job.start(cluster)
+    wanted = min(os.getpriority(os.PRIO_PROCESS, cluster.pids()[0]) + 5, 19)
+    until(
+        lambda: {os.getpriority(os.PRIO_PROCESS, pid) for pid in workers_of(cluster)} == {wanted},
+        "the workers are nicer than their nodes",
+    )
+    cluster("cancel", job_id)

@@ -120,6 +120,11 @@ def test_no_step_passes_over_an_hour_of_convection(tmp_path):
         ({"vertical_diffusivity": 10, "boundary_layer_height": 25}, 1000),
         ({"vertical_diffusivity": 10, "boundary_layer_height": 35}, 1000),
         ({"vertical_diffusivity": 1, "boundary_layer_height": 60}, 300),
+        pytest.param(
+            {"vertical_diffusivity": 10, "boundary_layer_height": 100, "mixing_time_s": 3000, "dry_velocity": 0.03},
+            1000,
+            marks=pytest.mark.xfail(raises=AssertionError, reason="slow-layer"),
+        ),
     ],
 )
 def test_dry_deposition_does_not_depend_on_the_step(tmp_path, mixing, top):
