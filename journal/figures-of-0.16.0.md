@@ -46,3 +46,11 @@ The other cases of `bench/varied`, `bench/fleet` and `bench/workloads` were not 
 ## What was wrong with the scripts
 
 `bench/run` left workers out of its processor time, so a C++ physics seemed to cost nothing. One round of `bench/python/run` gave a negative time, since the run that it subtracts also compiled the physics.
+
+## On 24 machines of 2 cores
+
+| Seconds | 0.13.0 | 0.16.0 | Gain |
+|---|---|---|---|
+| `slice --members 4 --hours 72` | 27.9, 26.0 | 19.5, 19.1 | 1.4 |
+| `--hours 24 --even` | 14.1, 13.4 | 11.8, 13.1 | 1.1 |
+| `--hours 48 --unequal` | 10.9, 9.3 | 10.7, 8.7 | 1.0 |
