@@ -54,3 +54,14 @@ The other cases of `bench/varied`, `bench/fleet` and `bench/workloads` were not 
 | `slice --members 4 --hours 72` | 27.9, 26.0 | 19.5, 19.1 | 1.4 |
 | `--hours 24 --even` | 14.1, 13.4 | 11.8, 13.1 | 1.1 |
 | `--hours 48 --unequal` | 10.9, 9.3 | 10.7, 8.7 | 1.0 |
+
+## The main job on 32 threads of a Zen 3
+
+| Seconds | 0.13.0 | 0.16.0 | Gain (aim) | Processor |
+|---|---|---|---|---|
+| From four regions | 14.1, 12.2, 13.8 | 10.9, 9.9, 8.3 | **1.40** (2.2) | 389 to 266 |
+| `--even` | 15.9, 16.8, 17.7 | 11.0, 14.8, 11.5 | **1.46** (2.2) | 463 to 310 |
+| `--even --nodes 2 --threads 16` | 22.2, 18.4, 19.7 | 13.4, 15.1, 14.3 | **1.38** (2.2) | 483 to 324 |
+| `--members 8 --unequal --hours 48 --nodes 16 --threads 2` | 19.9, 18.5, 18.7 | 13.4, 15.6, 13.5 | **1.39** (2.2) | 503 to 363 |
+
+Two large nodes take **23%** longer than four (10). The processor is the limit: by arithmetic the first row's work fills all threads for 8.3 s. Steps are over half of that, and RK4's blends are [within a quarter of the hardware's limit](a-step-on-busy-cores.md).

@@ -77,6 +77,33 @@ Every required gain in this table was missed. The fourth row's cluster was rente
 
 A tail of 3 s is the floor of the last row: a tenth of the steps takes 1.3 s, and the last leg must then be stored. The old 9.6 s came with the coordinator at work, though we did not trace that run. The new 8.7 s had another cause, [particles that were lost with no fault](bugs/bug-stray-tail-particles-are-lost-with-no-fault.md).
 
+## 6. On one quiet machine of 32 cores
+
+Here clang compiles the step, so the arc gains nothing. The programs were 0.16.0 and a81b3749, in turn. The host took time from 0.16.0's first round.
+
+| Seconds | 0.16.0 | 0.18.0 | Gain by medians (required) | Processor seconds, medians |
+|---|---|---|---|---|
+| `bench/member/run PROGRAM slice` | 10.6, 8.0, 8.1 | 9.5, 9.2, 9.2 | **0.88** (1) | 226 to 247 |
+| `--even` | 11.7, 10.5, 10.4 | 11.0, 10.9, 11.3 | **0.95** (1) | 285 to 292 |
+| `--members 8 --unequal --hours 48 --nodes 16 --threads 2` | 15.7, 12.6, 12.6 | 14.6, 13.6, 14.5 | **0.87** (1) | 345 to 370 |
+| `bench/brief/run PROGRAM` | 30.0, 29.2, 29.4 | 13.0, 13.3, 12.9 | 2.26 (1.5) | 320 to 127 |
+| `--hours 72 --nodes 8 --threads 4 --fault pause` | 6.4, 6.6, 6.4 | 6.6, 6.7, 6.8 | **0.95** (1) | 155 to 160 |
+| `--hours 72 --nodes 16 --threads 2 --zones 4 --fault kill` | 8.0, 7.0, 7.7 | 7.4, 7.1, 7.2 | 1.06 (1) | 175 to 169 |
+
+Bytes read were alike. The pause repeated 105, 0 and 122 million steps before, and 134, 125 and 125 now. The lost zone repeated none before, and 0, 154 and 159 million now.
+**The jet and the vortices on 1,000 local nodes were not compared,** and nor was churn.
+
+**So the main job is slower on one machine,** by more than the 4% that [0.17.0 recorded](overload.md#what-it-cost). On another machine of 32 cores, stepping ended at about the same time in both versions, and storing then took 0.3 to 1.3 s more, for 0.2.
+
+| `slice` there, in turn | Seconds |
+|---|---|
+| 0.16.0 | 5.6, 5.7, 5.9, 5.5; later 5.4, 5.2, 5.5 |
+| 0.18.0 | 6.5, 6.3, 6.8, 5.8; later 6.4, 5.9, 5.4 |
+| With workers at their node's `nice` | 6.8, 6.3, 7.0, 6.0 |
+| Reading back one block of each batch, which checks nothing | Later 5.6, 5.5, 5.4 |
+
+So most of it is the reading back of every chunk, which 0.17.0 added, and which stays since it guards data. All local nodes share one disk, which must now move twice the bytes, and each node has one read of 4 MiB under way at a time. Several at once were not tried.
+
 ## What was chosen, and its costs
 
 - **Workers run at 5 more `nice` than their node.** 19 gained no more, and would starve them beside other programs. At 5 they get a quarter of a core that they share with one.
