@@ -91,7 +91,8 @@ Here clang compiles the step, so the arc gains nothing. The programs were 0.16.0
 | `--hours 72 --nodes 16 --threads 2 --zones 4 --fault kill` | 8.0, 7.0, 7.7 | 7.4, 7.1, 7.2 | 1.06 (1) | 175 to 169 |
 
 Bytes read were alike. The pause repeated 105, 0 and 122 million steps before, and 134, 125 and 125 now. The lost zone repeated none before, and 0, 154 and 159 million now.
-**The jet and the vortices on 1,000 local nodes were not compared,** and nor was churn.
+In a second benchmark, of 1e70ca73, `bench/run jet --set time.end=8 --nodes 1000 --field-memory 8MiB` took 38.6, 40.6 and 27.0 s before, and 22.8, 22.2 and 21.9 now. The bare loop was not run.
+**The vortices and churn were not compared.** The vortices gave no result within our limit of 100 s in either version, and that machine lacked `nft`.
 
 **So the main job is slower on one machine,** by more than the 4% that [0.17.0 recorded](overload.md#what-it-cost). On another machine of 32 cores, stepping ended at about the same time in both versions, and storing then took 0.3 to 1.3 s more, for 0.2.
 
